@@ -92,7 +92,7 @@ func (p *Producer) recordAnswer(answered *transaction) {
 		t.hasLinkShareRefusal = t.hasLinkShareRefusal || result.Err.IsLinkShareRefusal()
 		switch {
 		case !p.options.keepsChannelOrder:
-		case ir.GetCode(err) == ir.CodeRateLimited && (isOrdered || t.hasLinkShareRefusal):
+		case ir.GetCode(err) == ir.CodeRateLimited && !isStoredRefusal(result.Err) && (isOrdered || t.hasLinkShareRefusal):
 			t.addRefused(key, final, result.Err)
 			continue
 		case isOrdered && err != nil:

@@ -21,7 +21,7 @@ import (
 
 // Options configure a Client. The zero value is valid.
 type Options struct {
-	// Name selects the client's keys in the network directory. The default is "admin".
+	// Name selects the client's keys in the network directory. The default is its only client, or else "admin".
 	Name string
 	// FailoverTimeout is how long a replica may be silent before another one is used. The default is 1 s.
 	FailoverTimeout time.Duration
@@ -81,6 +81,7 @@ type Client struct {
 	resubmissionSlots sync.Map
 	resends           resendGroups
 	pendingSends      pendingSends
+	watches           streamWatches
 	// reconciliations maps an ir.LedgerID to its last reconciliation.
 	reconciliations sync.Map
 	// hedges has a delay for each method that a follower can answer without its leader.

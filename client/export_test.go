@@ -2,6 +2,8 @@ package client
 
 import (
 	"time"
+
+	"github.com/fallowmere/hopgate/ir"
 )
 
 // BackdatePolls makes the client's revision polls older by age.
@@ -40,4 +42,19 @@ func (c *Client) waitForChannels(condition func(*channelEntry) bool) {
 		}
 		c.channels.mutex.Unlock()
 	}
+}
+
+// AddKeyedWrites makes the client count count further keyed writes to ledger as in flight.
+func (c *Client) AddKeyedWrites(ledger ir.LedgerID, count int64) {
+	c.getKeyedLimit(ledger).writeCount.Add(count)
+}
+
+// CountWaiters returns the number of sequences for which a streamWatch has a waiter.
+func (c *Client) CountWaiters() (count int) {
+	c.watches.mutex.Lock()
+	defer c.watches.mutex.Unlock()
+	for _, watch := range c.watches.byStream {
+		count += len(watch.waiters)
+	}
+	return count
 }

@@ -39,6 +39,8 @@ type fault struct {
 	detailPrefix string
 	// operationRefusal, unless empty, is the result of every operation, with detailPrefix after the first.
 	operationRefusal ir.Code
+	// firstDetailPrefix starts the detail of the first operationRefusal.
+	firstDetailPrefix string
 }
 
 // fakeLedger applies client transactions under the ledger's rules for producers. Every replica leads.
@@ -96,6 +98,8 @@ func (l *fakeLedger) apply(transaction *ir.ClientTransaction) (*hopgatev1.Submit
 				refusal := ir.Errorf(chosen.operationRefusal, "refused")
 				if index > 0 {
 					refusal.Detail = chosen.detailPrefix + refusal.Detail
+				} else {
+					refusal.Detail = chosen.firstDetailPrefix + refusal.Detail
 				}
 				response.Results = append(response.Results, ir.OperationResult{Err: refusal})
 				continue

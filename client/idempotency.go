@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"time"
@@ -17,8 +16,7 @@ type keyedWrite struct {
 }
 
 func (c *Client) newKeyedWrite(ledger ir.LedgerID, idempotencyKey string) keyedWrite {
-	hash := sha256.Sum256([]byte("hopgate idempotency key\x00" + c.Name() + "\x00" + idempotencyKey))
-	return keyedWrite{ledger: ledger, producer: ir.ProducerID(hash[:len(ir.ProducerID{})])}
+	return keyedWrite{ledger: ledger, producer: ir.DeriveProducerID(c.Name(), idempotencyKey)}
 }
 
 // keyOrigin is what a client knows about the creation of an idempotency key.
@@ -26,17 +24,21 @@ type keyOrigin struct {
 	// createdAt is as KeyCreatedAt in ir.ClientTransaction.
 	createdAt ir.Time
 	// generated is nil for a free-text key. Such a key has a dateScope if GetKeyTime returned its creation time.
-	generated *generatedKey
+	generated *ir.GeneratedKey
 	dateScope scope
 	// isNew is set if no earlier process has used the key.
 	isNew bool
 }
 
 func (c *Client) findKeyOrigin(ledger ir.LedgerID, key string, createdAt time.Time) (keyOrigin, error) {
-	generated, err := parseGeneratedKey(key)
+	if key == "" || time.Until(createdAt) > maxKeyClockSkew {
+		return keyOrigin{}, ir.Errorf(ir.CodeInvalidArgument,
+			"the key's creation time %s needs an idempotency key, and must not be in the future", createdAt.Format(time.RFC3339))
+	}
+	generated, err := ir.ParseGeneratedKey(key)
 	if generated != nil {
 		return keyOrigin{
-			createdAt: generated.expiry.Add(-generatedKeyLifetime), generated: generated, isNew: c.generatedKeys.getValue(key),
+			createdAt: generated.Expiry.Add(-ir.GeneratedKeyLifetime), generated: generated, isNew: c.generatedKeys.getValue(key),
 		}, nil
 	}
 	dateScope := c.keyTimes.getValue(keyTime{ledger, createdAt})
@@ -53,7 +55,14 @@ func (c *Client) executeKeyedWrite(
 	if resubmitted != nil || err != nil {
 		return selectResult(resubmitted, 0, err)
 	}
-	release, err := c.getKeyedLimit(write.ledger).acquire(ctx, getSizeBound(value))
+	limit := c.getKeyedLimit(write.ledger)
+	defer limit.writeCount.Add(-1)
+	if limit.writeCount.Add(1) > maxUnbatchedKeyedWrites {
+		if result, isFinal, err := c.tryBatchedSend(ctx, write, value, options.key); isFinal {
+			return result, err
+		}
+	}
+	release, err := limit.acquire(ctx, getSizeBound(value))
 	if err != nil {
 		return ir.OperationResult{}, err
 	}
@@ -86,7 +95,7 @@ func (c *Client) recordKeyedResult(write keyedWrite, origin keyOrigin, result ir
 	case origin.generated != nil && ir.GetCode(err) == ir.CodeTransactionExpired:
 		return newUnknownFateError(ir.Errorf(ir.CodeTransactionExpired,
 			"the idempotency key expired at %s, and the ledger has no record of an earlier write with it",
-			origin.generated.expiry.Std().UTC().Format(time.RFC3339)))
+			origin.generated.Expiry.Std().UTC().Format(time.RFC3339)))
 	case origin.isNew:
 		return err
 	}

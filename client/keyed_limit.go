@@ -3,13 +3,14 @@ package client
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/fallowmere/hopgate/ir"
 )
 
-// Each keyed write has a stream of its own. These limits keep their sum below a client's share of a replica's memory
+// Each keyed write that is not batched has a stream of its own. These limits keep their sum below a client's share of a replica's memory
 // and streams, beyond which the replica refuses uploads faster than it finishes them.
 const (
 	maxKeyedBytes     = 8 << 20
@@ -19,7 +20,9 @@ const (
 // keyedLimit bounds a client's keyed writes in flight to one ledger.
 type keyedLimit struct {
 	bytes *semaphore.Weighted
-	mutex sync.Mutex
+	// writeCount is the number of admitted writes without a result, batched ones included.
+	writeCount atomic.Int64
+	mutex      sync.Mutex
 	// outage ends, with its cause, when a write in flight has given up on the ledger. It is then replaced.
 	outage       context.Context
 	reportOutage context.CancelCauseFunc

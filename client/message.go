@@ -33,8 +33,8 @@ type Message struct {
 	Policy Policy
 	// Payload is copied, so the caller may reuse it once Client.Send or Producer.Send has returned.
 	Payload []byte
-	// IdempotencyKey makes Client.Send save the message only once, however often it is repeated. Take it from
-	// Client.NewIdempotencyKey: a ledger forgets any other key after 24 hours. A Producer refuses a message that has one.
+	// IdempotencyKey makes the ledger save the message only once, however often it is repeated. Take it from
+	// Client.NewIdempotencyKey: a ledger forgets any other key after 24 hours.
 	IdempotencyKey string
 	// KeyCreatedAt is optional: a result of Client.GetKeyTime from before the first use of a free-text IdempotencyKey.
 	// A restored ledger needs it to tell a new key from one of its lost blocks.

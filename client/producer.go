@@ -155,21 +155,25 @@ func (c *Client) newProducer(ledger ir.LedgerID, id ir.ProducerID, options Produ
 // A rate limit delays an ordered message. If one fails without an effect, for example with ir.CodeBacklogFull,
 // ir.CodePaused or ir.CodeNoPath, the later messages of its channel fail with the same code until the caller calls
 // Flush. Below rules version 4, those in flight behind a permanent refusal can still be saved.
+//
+// A message with an IdempotencyKey fails with ErrProducerKeysUnsupported below rules version 4.
 func (p *Producer) Send(ctx context.Context, message Message, done func(ir.MessageID, error)) error {
-	if message.IdempotencyKey != "" {
-		return ir.Errorf(ir.CodeInvalidArgument, "a Producer does not accept a message with an IdempotencyKey; use Client.Send")
-	}
 	send, err := p.client.buildSend(ctx, p.ledger, &message)
 	if err != nil {
 		return err
 	}
-	accepted := &operation{
-		value:        send,
-		size:         getSizeBound(send),
-		done:         func(result ir.OperationResult, err error) { done(getSentID(result, err)) },
-		pendingGroup: p.client.pendingSends.addSend(p.ledger, send),
+	if message.IdempotencyKey != "" {
+		return p.enqueueKeyedSend(ctx, send, &message, done)
 	}
-	if err = p.enqueue(ctx, accepted); err != nil && accepted.pendingGroup != nil {
+	return p.enqueueSend(ctx, send, func(result ir.OperationResult, err error) { done(getSentID(result, err)) })
+}
+
+func (p *Producer) enqueueSend(ctx context.Context, send *ir.Send, done func(ir.OperationResult, error)) error {
+	accepted := &operation{
+		value: send, size: getSizeBound(send), done: done, pendingGroup: p.client.pendingSends.addSend(p.ledger, send),
+	}
+	err := p.enqueue(ctx, accepted)
+	if err != nil && accepted.pendingGroup != nil {
 		accepted.pendingGroup.Done()
 	}
 	return err

@@ -22,11 +22,8 @@ func selectRefusedMessages(
 			if !isOrdered || gaps[key] != nil || final.hasKnownFate[index] {
 				continue
 			}
-			result := ir.OperationResult{Err: final.refusal}
-			if final.results != nil {
-				result = final.results[index]
-			}
-			switch ordering.SelectAction(result.Err, final.results != nil || final.isExcluded(), isKeyed) {
+			result := final.getFinalResult(index)
+			switch ordering.SelectAction(result.Err, final.results != nil || final.isExcluded(), isKeyed || ir.GetSendKey(value) != nil) {
 			case ordering.ActionResend:
 				refused[key] = append(refused[key], &operation{value: value, size: getSizeBound(value), result: result})
 			case ordering.ActionAddGap:
@@ -38,17 +35,43 @@ func selectRefusedMessages(
 	return refused, gaps
 }
 
+func (t *transaction) getFinalResult(index int) ir.OperationResult {
+	if t.results != nil {
+		return t.results[index]
+	}
+	return ir.OperationResult{Err: t.refusal}
+}
+
+// addKeyGaps examines the messages with an ir.SendKey in the result of awaitFinalFates, whose senders each waited for one
+// result. Each refused one gets a gap that a repeat of its key removes. selectRefusedMessages then skips them.
+func (c *Client) addKeyGaps(ledger ir.LedgerID, transactions []*transaction) {
+	for _, final := range transactions {
+		for index, value := range final.Operations {
+			key, isOrdered := getChannelKey(ledger, value)
+			if sendKey := ir.GetSendKey(value); isOrdered && sendKey != nil && !final.hasKnownFate[index] {
+				final.hasKnownFate[index] = true
+				if refusal := final.getFinalResult(index).Err; refusal != nil {
+					c.channels.addGaps(map[channelKey]*ir.Error{key: refusal}, sendKey.Producer)
+				}
+			}
+		}
+	}
+}
+
 // recoverMessage handles err, the result of message, whose sender was told ErrUnknownFate before. If err is such an
 // error too, a resubmission handles message.
 func (p *Producer) recoverMessage(key channelKey, message *operation, err error) {
 	if errors.Is(err, ErrUnknownFate) {
 		return
 	}
-	refusal := ir.AsError(err, ir.CodeInternal)
-	switch ordering.SelectAction(refusal, true, p.options.keyProducer != ir.ProducerID{}) {
+	refusal, keyProducer := ir.AsError(err, ir.CodeInternal), p.options.keyProducer
+	if sendKey := ir.GetSendKey(message.value); sendKey != nil {
+		keyProducer = sendKey.Producer
+	}
+	switch ordering.SelectAction(refusal, true, keyProducer != ir.ProducerID{}) {
 	case ordering.ActionResend:
 		p.client.startResends(map[channelKey][]*operation{key: {{value: message.value, size: message.size}}})
 	case ordering.ActionAddGap:
-		p.client.channels.addGaps(map[channelKey]*ir.Error{key: refusal}, p.options.keyProducer)
+		p.client.channels.addGaps(map[channelKey]*ir.Error{key: refusal}, keyProducer)
 	}
 }

@@ -40,6 +40,9 @@ func (p *Producer) startResubmission(abandoned []*transaction) {
 		if c.lifetime.Err() != nil {
 			return
 		}
+		if !p.options.keepsChannelOrder {
+			c.addKeyGaps(ledger, final)
+		}
 		if !p.options.ContinueAfterRefusal {
 			refused, gaps := selectRefusedMessages(ledger, final, isKeyed)
 			c.startResends(refused)

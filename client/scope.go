@@ -84,7 +84,7 @@ func (p *Producer) selectScope() scope {
 	case p.options.keyCreatedAt == 0:
 		return scope{isSet: true, incarnation: p.window.incarnation}
 	case key.generated != nil:
-		return scope{isSet: true, incarnation: key.generated.incarnation}
+		return scope{isSet: true, incarnation: key.generated.Incarnation}
 	case key.dateScope.isSet && key.dateScope.incarnation >= p.window.incarnation:
 		return key.dateScope
 	}
@@ -107,8 +107,8 @@ func (p *Producer) dateTransaction(transaction *ir.ClientTransaction, now time.T
 	}
 	transaction.ValidUntil = signedAt.Add(ir.DefaultValidity)
 	if generated := p.options.key.generated; generated != nil {
-		transaction.ValidUntil = generated.clampValidUntil(transaction.ValidUntil)
-		if !selected.isSet && generated.incarnation < p.ledgerScope.incarnation {
+		transaction.ValidUntil = generated.ClampValidUntil(transaction.ValidUntil)
+		if !selected.isSet && generated.Incarnation < p.ledgerScope.incarnation {
 			transaction.ValidUntil = 0 // Like an earlier scope, this gets the stored response or a refusal.
 		}
 	}

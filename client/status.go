@@ -5,9 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
-	"github.com/fallowmere/hopgate/internal/timeutil"
 	"github.com/fallowmere/hopgate/ir"
 	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
 )
@@ -15,8 +13,6 @@ import (
 const (
 	// statusTimeoutFactor times FailoverTimeout is how long GetStatus waits for one ledger.
 	statusTimeoutFactor = 3
-	minPollInterval     = 25 * time.Millisecond
-	maxPollInterval     = 500 * time.Millisecond
 )
 
 // readForStatus is readHedged with the timeout after which a status calls a ledger unreachable.
@@ -66,6 +62,11 @@ func (c *Client) composeStatus(ctx context.Context, query messageQuery, locate b
 	if err != nil {
 		return nil, err
 	}
+	return c.finishStatus(query, status), nil
+}
+
+// finishStatus reconciles status, which the ledgers have reported, with the verdicts that the client has returned.
+func (c *Client) finishStatus(query messageQuery, status *Status) *Status {
 	returned := c.verdicts.getValue(query.id)
 	if status.OutcomeUnknown && returned.verdict != "" && returned.digest == status.Digest {
 		status = &Status{ID: query.text, Digest: status.Digest, Hops: []Hop{}, Unreachable: status.Unreachable}
@@ -79,7 +80,7 @@ func (c *Client) composeStatus(ctx context.Context, query messageQuery, locate b
 			isResolved: status.Resolved, resolvedVerdict: status.ResolvedVerdict,
 		})
 	}
-	return status, nil
+	return status
 }
 
 // readStatus returns what the ledgers report now.
@@ -246,40 +247,4 @@ func convertDecision(id string, destination *hopgatev1.GetDestinationStatusRespo
 	}
 	status.setArrival(destination)
 	return status
-}
-
-// WaitForOutcome polls until the message has an outcome or ctx ends. It outlasts unreachable
-// ledgers. If onPending is not nil, it is called with each pending status. It fails with
-// ir.CodeOutcomeUnknown for a message that is blocked by BlockedByOperator.
-func (c *Client) WaitForOutcome(ctx context.Context, id ir.MessageID, onPending func(*Status)) (*Status, error) {
-	return c.WaitForOutcomeByDigest(ctx, id, ir.Hash{}, onPending)
-}
-
-// WaitForOutcomeByDigest is WaitForOutcome for the message with digest, unless that is zero.
-func (c *Client) WaitForOutcomeByDigest(
-	ctx context.Context, id ir.MessageID, digest ir.Hash, onPending func(*Status),
-) (*Status, error) {
-	query, err := c.newMessageQuery(ctx, id, digest)
-	if err != nil {
-		return nil, err
-	}
-	for interval := minPollInterval; ; interval = min(interval*5/4, maxPollInterval) {
-		status, err := c.composeStatus(ctx, query, onPending != nil)
-		switch {
-		case err == nil && status.State != StatePending:
-			return status, nil
-		case err == nil && status.BlockedBy == BlockedByOperator:
-			return nil, ir.Errorf(ir.CodeOutcomeUnknown, "%s: %s", status.ID, status.Reason)
-		case err == nil:
-			query.digest = status.Digest // the wait stays with this message if the source reuses its ID
-			if onPending != nil {
-				onPending(status)
-			}
-		case !isUnreachable(err) || c.lifetime.Err() != nil:
-			return nil, err
-		}
-		if !timeutil.Sleep(ctx, interval) {
-			return nil, ctx.Err()
-		}
-	}
 }

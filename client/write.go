@@ -115,22 +115,18 @@ func (c *Client) execute(ctx context.Context, ledger ir.LedgerID, value ir.Opera
 func (c *Client) executeWithKey(
 	ctx context.Context, ledger ir.LedgerID, value ir.Operation, idempotencyKey string, keyCreatedAt time.Time,
 ) (ir.OperationResult, error) {
-	if !keyCreatedAt.IsZero() && (idempotencyKey == "" || time.Until(keyCreatedAt) > maxKeyClockSkew) {
-		return ir.OperationResult{}, ir.Errorf(ir.CodeInvalidArgument,
-			"the key's creation time %s needs an idempotency key, and must not be in the future",
-			keyCreatedAt.Format(time.RFC3339))
-	}
 	if pendingGroup := c.pendingSends.addSend(ledger, value); pendingGroup != nil {
 		defer pendingGroup.Done() // An unknown fate has a recovery by then.
 	}
-	options := ProducerOptions{StallTimeout: c.config.RequestTimeout}
-	if idempotencyKey != "" {
+	if idempotencyKey != "" || !keyCreatedAt.IsZero() {
 		origin, err := c.findKeyOrigin(ledger, idempotencyKey, keyCreatedAt)
 		if err != nil {
 			return ir.OperationResult{}, err
 		}
 		write := c.newKeyedWrite(ledger, idempotencyKey)
-		options.keyProducer, options.key, options.keyCreatedAt = write.producer, origin, origin.createdAt
+		options := ProducerOptions{
+			StallTimeout: c.config.RequestTimeout, keyProducer: write.producer, key: origin, keyCreatedAt: origin.createdAt,
+		}
 		result, err := c.executeKeyedWrite(ctx, write, value, options)
 		if key, isOrdered := getChannelKey(ledger, value); isOrdered && (err == nil || result.Err != nil) {
 			c.channels.updateChannel(key, func(entry *channelEntry) { entry.RecordKeyedAnswer(write.producer) })
@@ -140,13 +136,16 @@ func (c *Client) executeWithKey(
 	if _, err := c.awaitAdmission(ctx, ledger, value, ir.ProducerID{}); err != nil {
 		return ir.OperationResult{}, err
 	}
+	return c.getSharedProducer(ledger).awaitResult(ctx, value)
+}
+
+func (c *Client) getSharedProducer(ledger ir.LedgerID) *Producer {
 	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if c.producers[ledger] == nil {
-		c.producers[ledger] = c.startProducer(ledger, newProducerID(), options)
+		c.producers[ledger] = c.startProducer(ledger, newProducerID(), ProducerOptions{StallTimeout: c.config.RequestTimeout})
 	}
-	producer := c.producers[ledger]
-	c.mutex.Unlock()
-	return producer.awaitResult(ctx, value)
+	return c.producers[ledger]
 }
 
 // awaitResult enqueues value and waits for its result or the end of ctx.

@@ -152,6 +152,9 @@ func readClientTransaction(reader *wire.Reader, kind transactionKind) *ClientTra
 	t.Operations = make([]Operation, reader.Bounded(uint64(min(MaxOperations, reader.Remaining()))))
 	for index := range t.Operations {
 		t.Operations[index] = readOperation(reader)
+		if GetSendKey(t.Operations[index]) != nil && !t.IsScoped {
+			reader.Fail("operation %d has an idempotency key, which needs a scoped transaction", index)
+		}
 	}
 	t.encodedOperations = reader.Since(start)
 	copy(t.Signature[:], reader.Fixed(ed25519.SignatureSize))

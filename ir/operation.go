@@ -26,6 +26,7 @@ const (
 	operationDeleteChannel
 	operationReconcile
 	operationIdentifiedArchive
+	operationKeyedSend
 )
 
 // Send saves a message for an application that accepts sends from clients.
@@ -40,9 +41,18 @@ type Send struct {
 	// Via pins the path to these ledgers, both ends included. Empty lets the source route.
 	Via     []LedgerID
 	Payload []byte
+	// Key, unless nil, needs a transaction that IsScoped.
+	Key *SendKey
 }
 
 func (s *Send) appendOperation(buffer []byte) []byte {
+	if s.Key != nil {
+		buffer = s.Key.appendFields(append(buffer, byte(operationKeyedSend)))
+	}
+	return s.appendWithoutKey(buffer)
+}
+
+func (s *Send) appendWithoutKey(buffer []byte) []byte {
 	buffer = wire.AppendBytes(wire.AppendUint(append(buffer, byte(operationSend)), s.Destination), s.Application)
 	buffer = wire.AppendUint(wire.AppendBool(wire.AppendBytes(buffer, s.Channel), s.Ordered), s.Timeout)
 	return wire.AppendBytes(AppendLedgers(s.Policy.Append(buffer), s.Via), s.Payload)
@@ -170,19 +180,29 @@ func ReadLedgers(reader *wire.Reader) (ledgers []LedgerID) {
 	return ledgers
 }
 
+func readSend(reader *wire.Reader) *Send {
+	return &Send{
+		Destination: ReadLedgerID(reader),
+		Application: ReadName(reader),
+		Channel:     ReadName(reader),
+		Ordered:     reader.Bool(),
+		Timeout:     Duration(reader.Bounded(MaxTime)),
+		Policy:      ReadPolicy(reader),
+		Via:         ReadLedgers(reader),
+		Payload:     reader.Blob(),
+	}
+}
+
 func readOperation(reader *wire.Reader) Operation {
-	switch readEnum(reader, operationIdentifiedArchive) {
+	switch readEnum(reader, operationKeyedSend) {
 	case operationSend:
-		return &Send{
-			Destination: ReadLedgerID(reader),
-			Application: ReadName(reader),
-			Channel:     ReadName(reader),
-			Ordered:     reader.Bool(),
-			Timeout:     Duration(reader.Bounded(MaxTime)),
-			Policy:      ReadPolicy(reader),
-			Via:         ReadLedgers(reader),
-			Payload:     reader.Blob(),
-		}
+		return readSend(reader)
+	case operationKeyedSend:
+		key := readSendKey(reader)
+		readEnum(reader, operationSend)
+		send := readSend(reader)
+		send.Key = key
+		return send
 	case operationCall:
 		return &Call{Application: ReadName(reader), Input: reader.Blob()}
 	case operationCancel:

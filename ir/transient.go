@@ -8,6 +8,9 @@ const NotRunPrefix = "not run: "
 // LinkSharePrefix starts the detail of a send that was refused for its client's share of a rate-limited link.
 const LinkSharePrefix = "link share: "
 
+// StoredPrefix starts the detail of a rate limit's refusal that is the stored result of a SendKey, and so final.
+const StoredPrefix = "stored for its key: "
+
 // IsLinkShareRefusal reports whether e, which may be nil, is a refusal with LinkSharePrefix.
 func (e *Error) IsLinkShareRefusal() bool {
 	return e != nil && e.Code == CodeRateLimited && strings.HasPrefix(e.Detail, LinkSharePrefix)

@@ -63,22 +63,6 @@ func (s *server) GetSourceStatus(ctx context.Context, request *connect.Request[h
 	})
 }
 
-func (s *server) GetDestinationStatus(ctx context.Context, request *connect.Request[hopgatev1.GetDestinationStatusRequest]) (*connect.Response[hopgatev1.GetDestinationStatusResponse], error) {
-	digest, err := parseDigest(request.Msg.Digest)
-	if err != nil {
-		return nil, toRPCError(err)
-	}
-	decision, err := s.findDecision(ctx, request.Msg.Id)
-	if err != nil {
-		return nil, toRPCError(err)
-	}
-	if err := decision.Status.RestoreErr; err != nil {
-		return nil, toRPCError(err)
-	}
-	status := decision.Status.Match(digest)
-	return connect.NewResponse(converter{decision.Registry}.convertDestinationStatus(status)), nil
-}
-
 func (s *server) checkInboundLink(gateway inspect.Gateway, link ir.LinkID) *ir.Error {
 	if profile := gateway.GetRegistry().GetProfile(link); profile == nil || profile.To.ID != s.Ledger {
 		return ir.Errorf(ir.CodeUnknownLink, "link %d does not lead to this ledger", link)

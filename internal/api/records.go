@@ -33,17 +33,30 @@ func (s *server) loadPage(ctx context.Context, log inspect.Log, page *inspect.Pa
 // destination. It reads and decodes the history outside the actor. The result keeps a whole history
 // record allocated without a reservation, so the caller must drop it before it waits for anything.
 func (s *server) findDecision(ctx context.Context, text string) (inspect.Decision, *ir.Error) {
-	return inspect.FindDecision(func(position uint64) (inspect.Candidate, *ir.Error) {
-		candidate, _, err := readMonotonic(ctx, s, func(gateway inspect.Gateway) (inspect.Candidate, *ir.Error) {
-			id, err := s.parseID(gateway, text, false)
-			if err != nil {
-				return inspect.Candidate{}, err
-			}
-			return gateway.LocateDecision(id, position), nil
-		}, func(candidate inspect.Candidate) bool { return candidate.Status.Outcome.Verdict != 0 })
+	return s.findDecisionFrom(ctx, text, nil)
+}
+
+// findDecisionFrom is findDecision whose first candidate is first, unless that is nil.
+func (s *server) findDecisionFrom(ctx context.Context, text string, first *inspect.Candidate) (inspect.Decision, *ir.Error) {
+	return inspect.FindDecision(func(position uint64) (candidate inspect.Candidate, err *ir.Error) {
+		if position == 0 && first != nil {
+			candidate = *first
+		} else {
+			candidate, _, err = readMonotonic(ctx, s, func(gateway inspect.Gateway) (inspect.Candidate, *ir.Error) {
+				return s.locateDecision(gateway, text, position)
+			}, func(candidate inspect.Candidate) bool { return candidate.Status.Outcome.Verdict != 0 })
+		}
 		if err == nil {
 			err = s.decodeCandidate(ctx, &candidate)
 		}
 		return candidate, err
 	})
+}
+
+func (s *server) locateDecision(gateway inspect.Gateway, text string, position uint64) (inspect.Candidate, *ir.Error) {
+	id, err := s.parseID(gateway, text, false)
+	if err != nil {
+		return inspect.Candidate{}, err
+	}
+	return gateway.LocateDecision(id, position), nil
 }

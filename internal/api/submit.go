@@ -135,14 +135,7 @@ func (s *server) Submit(ctx context.Context, request *connect.Request[hopgatev1.
 	if err != nil {
 		return nil, toRPCError(err)
 	}
-	return connect.NewResponse(&hopgatev1.SubmitResponse{Results: convertAll(decoded.Results, func(operation ir.OperationResult) *hopgatev1.OperationResult {
-		return &hopgatev1.OperationResult{
-			Error:   convertError(operation.Err, ""),
-			Output:  operation.Output,
-			Sent:    convertAll(operation.Sent, current.FormatMessageID),
-			Digests: convertAll(operation.Digests, convertDigest),
-		}
-	})}), nil
+	return connect.NewResponse(&hopgatev1.SubmitResponse{Results: convertAll(decoded.Results, converter{current}.convertResult)}), nil
 }
 
 // getRegistryForResults returns a registry that names the destinations in results. admitted, that of the

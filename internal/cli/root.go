@@ -21,7 +21,6 @@ import (
 	"github.com/fallowmere/hopgate/internal/cli/networkcmd"
 	"github.com/fallowmere/hopgate/internal/cli/proofcmd"
 	"github.com/fallowmere/hopgate/internal/cli/registrycmd"
-	"github.com/fallowmere/hopgate/internal/netdir"
 )
 
 // Exit statuses.
@@ -57,7 +56,8 @@ func NewRoot(c *command.Context) *cobra.Command {
 	}
 	flags := root.PersistentFlags()
 	flags.StringVar((*string)(&c.Directory), "dir", cmp.Or(os.Getenv("HOPGATE_DIR"), ".hopgate"), "network directory ($HOPGATE_DIR)")
-	flags.StringVar(&c.Client, "client", cmp.Or(os.Getenv("HOPGATE_CLIENT"), netdir.DefaultClient), "client whose keys to use ($HOPGATE_CLIENT)")
+	flags.StringVar(&c.Client, "client", os.Getenv("HOPGATE_CLIENT"),
+		"client whose keys to use ($HOPGATE_CLIENT); by default the directory's only client, or else admin")
 	flags.BoolVar(&c.JSON, "json", false, "print JSON; a list is one object per line")
 	root.SetIn(c.Stdin)
 	root.SetOut(c.Stdout)

@@ -56,3 +56,12 @@ func TestMeasureClient(t *testing.T) {
 	skipUnless(t, *runsBenchmark, "benchmark")
 	runOnNetwork(t, "benchmark.js")
 }
+
+func TestClientFollowsOutcomesAndSendsWithKeys(t *testing.T) {
+	skipUnless(t, *useNode, "test")
+	network := testnet.Start(t, testnet.Options{Topology: `
+ledgers: [{name: A, replicas: 4, finality_delay_ms: 20}, {name: B, replicas: 4, finality_delay_ms: 20}]
+links: [{between: [A, B], protocol: light_client}]
+clients: [{name: alice}]`})
+	runScript(t, "services.js", nil, string(network.Directory), network.Executable)
+}

@@ -100,6 +100,7 @@ func Open(config Config, store statemachine.Store) (*Gateway, error) {
 	g.destination = destination.Open(g.block, g.restore, g.links, g.history, g.host, &g.state.destinationState)
 	retry := routegroup.NewScheduler(g.block, g.links, &g.state.routeGroupState, &g.state.Shares.RetryShares)
 	g.source = source.Open(g.block, g.restore, g.links, g.host, retry, &g.state.sourceState, &g.state.Shares.SendShares)
+	g.source.OnOutcome = g.history.AddOutcome
 	chain := witness.Chain{History: g.history, Links: g.links, Source: g.source}
 	g.witness = witness.NewEvidence(g.block, g.restore, chain, config.Genesis, &g.state.witnessState)
 	g.Witnessed = g.witness

@@ -92,3 +92,27 @@ func (g *Gateway) CheckRollback() *ir.Error {
 func (g *Gateway) GetFenceTerm() registry.Term {
 	return g.revisions.GetFenceTerm()
 }
+
+// GetKeyResults implements inspect.Gateway.
+func (g *Gateway) GetKeyResults(sender, key string) ([]ir.OperationResult, *ir.Error) {
+	return g.producers.GetKeyResults(sender, key)
+}
+
+// GetSequences implements inspect.Gateway.
+func (g *Gateway) GetSequences(stream ir.Stream, known *inspect.Sequences) (inspect.Sequences, bool) {
+	verdicts, next := g.destination.GetDecided(stream), uint64(1)
+	if stream.Source == g.block.LedgerID {
+		verdicts, next = g.source.GetSettled(stream)
+	}
+	sequences := inspect.Sequences{Watermark: verdicts.Watermark, Count: verdicts.CountVerdicts(), Next: next}
+	if sequences.Count == known.Count && sequences.Next == known.Next {
+		return sequences, false
+	}
+	sequences.Above = verdicts.Above.Clone()
+	for _, unknown := range verdicts.Unknown {
+		if unknown.First > verdicts.Watermark {
+			sequences.Ranges = append(sequences.Ranges, unknown.First, unknown.End-unknown.First)
+		}
+	}
+	return sequences, true
+}

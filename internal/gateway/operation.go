@@ -13,9 +13,13 @@ import (
 // applyForClient runs the operations of a verified transaction, or returns the response of its first application.
 func (g *Gateway) applyForClient(transaction *ir.ClientTransaction, prepared *prepare.Transaction) ([]byte, *ir.Error) {
 	client, isResending := g.block.Registry.GetClient(transaction.Sender), transaction.Producer.IsResending()
-	return g.producers.ApplyTransaction(transaction, prepared.OperationsHash, prepared.EstimatedWork, func(index int) ir.OperationResult {
+	run := func(index int) ir.OperationResult {
 		return g.applyOperation(client, transaction.Operations[index], prepared.PayloadHashes[index], isResending)
-	})
+	}
+	if prepared.KeyedHashes != nil {
+		run = g.producers.DeduplicateKeys(transaction, prepared.KeyedHashes, run)
+	}
+	return g.producers.ApplyTransaction(transaction, prepared.OperationsHash, prepared.EstimatedWork, run)
 }
 
 // applyOperation dispatches one operation of client. isResending is ir.ProducerID.IsResending for its producer.

@@ -19,6 +19,11 @@ type Gateway interface {
 	CheckRollback() *ir.Error
 	// GetSourceStatus returns what the source knows of a message, or CodeUnknownMessage.
 	GetSourceStatus(id ir.MessageID) (SourceStatus, *ir.Error)
+	// GetKeyResults returns the stored results of the write of sender with the idempotency key.
+	GetKeyResults(sender, key string) ([]ir.OperationResult, *ir.Error)
+	// GetSequences returns the sequences of stream that have a verdict at this ledger, which is one of its ends. It
+	// reports false instead if they equal those of known.
+	GetSequences(stream ir.Stream, known *Sequences) (Sequences, bool)
 	// GetDestinationStatus returns what the destination knows of a message.
 	GetDestinationStatus(id ir.MessageID) DestinationStatus
 	// LocateDecision is the step of FindDecision that needs the gateway. It reads no history record.
@@ -82,6 +87,8 @@ const (
 	LogEvents Log = 1 + iota
 	// LogHistory has encoded ir.History records.
 	LogHistory
+	// LogOutcomes has the records of package outcomelog.
+	LogOutcomes
 )
 
 // Page is a part of a log.

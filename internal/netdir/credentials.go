@@ -91,10 +91,14 @@ func (d Directory) loadCredentials(directory string) (*keys.Credentials, error) 
 	return keys.LoadCredentials(directory, []byte(manifest.Authority))
 }
 
-// LoadClient reads the secrets of the client called name; an empty name is DefaultClient.
+// LoadClient reads the secrets of the client called name; an empty name is the directory's only client, or else
+// DefaultClient.
 func (d Directory) LoadClient(name string) (*Client, error) {
 	if name == "" {
-		name = DefaultClient
+		var err error
+		if name, err = d.selectDefaultClient(); err != nil {
+			return nil, err
+		}
 	}
 	if err := registry.CheckName(name); err != nil {
 		return nil, ir.Errorf(ir.CodeInvalidArgument, "client %v", err)
@@ -119,6 +123,24 @@ func (d Directory) LoadClient(name string) (*Client, error) {
 		return nil, err
 	}
 	return &Client{Name: name, Key: key, Credentials: credentials}, nil
+}
+
+func (d Directory) selectDefaultClient() (string, error) {
+	entries, _ := os.ReadDir(filepath.Dir(d.GetClientDirectory(DefaultClient))) // LoadClient reports a missing client.
+	var names []string
+	for _, entry := range entries {
+		if !entry.Type().IsRegular() && registry.CheckName(entry.Name()) == nil {
+			names = append(names, entry.Name())
+		}
+	}
+	switch {
+	case len(names) == 0 || slices.Contains(names, DefaultClient):
+		return DefaultClient, nil
+	case len(names) > 1:
+		return "", ir.Errorf(ir.CodeInvalidArgument, "%s has the keys of the clients %s; select one with --client or Options.Name",
+			d, strings.Join(names, ", "))
+	}
+	return names[0], nil
 }
 
 func listKeys(directory string) (publicKeys []ir.PublicKey, err error) {

@@ -47,12 +47,14 @@ type lineOutput struct {
 type batch struct {
 	network      *client.Client
 	stallTimeout time.Duration
-	// producers and lastUnkeyedLines have an entry per source. No producer is flushed, which would resume its channels.
-	producers        map[string]*client.Producer
-	lastUnkeyedLines map[string]*pendingLine
-	stops            channelStops
-	pending          chan *pendingLine
-	keyed            *keyedSender
+	// producers and lastProducerLines have an entry per source. No producer is flushed, which would resume its channels.
+	producers         map[string]*client.Producer
+	lastProducerLines map[string]*pendingLine
+	stops             channelStops
+	pending           chan *pendingLine
+	// lacksProducerKeys is set for a source below rules version 4, and keyedSlots bounds its keyed lines in flight.
+	lacksProducerKeys map[string]bool
+	keyedSlots        chan struct{}
 	// lastLineNumber is that of the last line that may have been sent.
 	lastLineNumber atomic.Int64
 }
@@ -71,9 +73,10 @@ func sendBatch(ctx context.Context, c *command.Context, network *client.Client, 
 		stallTimeout: stallTimeout,
 		producers:    map[string]*client.Producer{},
 		pending:      make(chan *pendingLine, maxPendingLines),
-		keyed:        newKeyedSender(network),
+		keyedSlots:   make(chan struct{}, maxKeyedSends),
 
-		lastUnkeyedLines: map[string]*pendingLine{},
+		lacksProducerKeys: map[string]bool{},
+		lastProducerLines: map[string]*pendingLine{},
 	}
 	readDone := make(chan error, 1)
 	go func() {
@@ -134,16 +137,13 @@ func (b *batch) sendLine(ctx context.Context, text []byte, line *pendingLine) er
 		return err
 	}
 	channel, isOrdered := newChannelKey(source, &message), message.Ordered
+	if message.IdempotencyKey != "" && b.lacksProducerKeys[source] {
+		return b.sendInOwnTransaction(ctx, source, message, line)
+	}
 	if isOrdered {
-		if last := b.lastUnkeyedLines[source]; last != nil && message.IdempotencyKey != "" {
-			<-last.finished // The line must not overtake earlier ones without a key. An interruption finishes them.
-		}
 		if err := b.stops.checkChannel(channel); err != nil {
 			return err
 		}
-	}
-	if message.IdempotencyKey != "" {
-		return b.keyed.sendMessage(ctx, source, message, line)
 	}
 	producer := b.producers[source]
 	if producer == nil {
@@ -154,13 +154,20 @@ func (b *batch) sendLine(ctx context.Context, text []byte, line *pendingLine) er
 	}
 	err = producer.Send(ctx, message, func(id ir.MessageID, err error) {
 		if err != nil && isOrdered {
-			b.stops.stopChannel(&channel, line.number, err)
+			err = b.stops.recordResult(channel, line.number, err)
 		}
 		line.digest = b.network.GetSentDigest(id)
 		line.finish(id, err)
 	})
+	if errors.Is(err, client.ErrProducerKeysUnsupported) {
+		b.lacksProducerKeys[source] = true
+		return b.sendInOwnTransaction(ctx, source, message, line)
+	}
 	if err == nil {
-		b.lastUnkeyedLines[source] = line
+		b.lastProducerLines[source] = line
+		if isOrdered && b.network.Registry().GetApplication(channel.application) == nil {
+			<-line.finished // If the name is misspelled, the ledger would not fence the channel that the line belongs to.
+		}
 	}
 	return err
 }

@@ -24,7 +24,7 @@ func NewCommands(c *command.Context) []*cobra.Command {
 	return []*cobra.Command{
 		newRouteCommand(c), newSendCommand(c), newStatusCommand(c), newMessagesCommand(c), newCancelCommand(c), newRetryCommand(c),
 		newCallCommand(c), newQueryCommand(c), newProofCommand(c), newInboxCommand(c), newRefusalsCommand(c), newHealthCommand(c),
-		newChannelCommand(c), newResolveCommand(c), newStreamCommand(c), newIdempotencyKeyCommand(c),
+		newChannelCommand(c), newResolveCommand(c), newStreamCommand(c), newIdempotencyKeyCommand(c), newOutcomesCommand(c),
 	}
 }
 

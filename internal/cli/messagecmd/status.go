@@ -16,10 +16,33 @@ import (
 )
 
 func newStatusCommand(c *command.Context) *cobra.Command {
-	target := &cobra.Command{Use: "status ID", Short: "Show a message's outcome, or where it is and what it waits for"}
+	target := &cobra.Command{
+		Use: "status {ID | --from A --key K}", Short: "Show a message's outcome, or where it is and what it waits for",
+		Args: cobra.MaximumNArgs(1),
+	}
 	wait := target.Flags().Bool("wait", false, "wait for the outcome; exit 1 unless it executed without an error")
 	digest := addDigestFlag(target.Flags())
-	return runWithMessage(c, target, func(ctx context.Context, network *client.Client, id ir.MessageID) (err error) {
+	source := target.Flags().String("from", "", "with --key: the source `ledger`")
+	key := target.Flags().String("key", "", "find the message by the idempotency `key` of its send or call; this never sends")
+	sender := target.Flags().String("sender", "", "with --key: the `client` that used it (default: this client)")
+	target.MarkFlagsRequiredTogether("from", "key")
+	target.MarkFlagsMutuallyExclusive("key", "digest")
+	target.PreRunE = func(_ *cobra.Command, arguments []string) error {
+		if hasID := len(arguments) > 0; hasID == (*key != "") || hasID && *sender != "" {
+			return command.UsageErrorf("expected either a message ID, or --from and --key with an optional --sender")
+		}
+		return nil
+	}
+	return runWithClient(c, target, func(ctx context.Context, network *client.Client, arguments []string) (err error) {
+		var id ir.MessageID
+		if *key == "" {
+			id, err = network.ParseMessageID(ctx, strings.TrimSpace(arguments[0]))
+		} else {
+			id, err = findMessageByKey(ctx, network, *source, *sender, *key)
+		}
+		if err != nil {
+			return err
+		}
 		var status *client.Status
 		if *wait {
 			status, err = waitForDigest(ctx, c, network, id, *digest)
@@ -34,6 +57,21 @@ func newStatusCommand(c *command.Context) *cobra.Command {
 		}
 		return checkOutcome(status)
 	})
+}
+
+// findMessageByKey returns the only message of the write with key.
+func findMessageByKey(ctx context.Context, network *client.Client, source, sender, key string) (ir.MessageID, error) {
+	ids, err := network.FindMessagesByKey(ctx, source, sender, key)
+	switch {
+	case err != nil:
+		return ir.MessageID{}, err
+	case len(ids) == 0:
+		return ir.MessageID{}, ir.Errorf(ir.CodeUnknownMessage, "the write with the key %.80q is final, and sent no message", key)
+	case len(ids) > 1:
+		return ir.MessageID{}, ir.Errorf(ir.CodeInvalidArgument, "the write with the key %.80q sent %d messages, the first as %s "+
+			"and the last as %s; ask for one by its ID", key, len(ids), network.FormatMessageID(ids[0]), network.FormatMessageID(ids[len(ids)-1]))
+	}
+	return ids[0], nil
 }
 
 // waitForOutcome shows the message's progress meanwhile.

@@ -7,6 +7,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/gateway/links"
 	"github.com/fallowmere/hopgate/internal/gateway/restore"
 	"github.com/fallowmere/hopgate/internal/inspect"
+	"github.com/fallowmere/hopgate/internal/outcomelog"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -28,7 +29,9 @@ type Log struct {
 	links   *links.Table
 	state   *State
 
-	checkpoints, events, records statemachine.Queue
+	checkpoints, events, records, outcomes statemachine.Queue
+	// settled has the current block's outcomes that are in no record yet.
+	settled outcomelog.Encoder
 	// recordCheckpoints ends with the checkpoint of the last history record, and retains one more than records.
 	recordCheckpoints statemachine.Queue
 }
@@ -39,6 +42,7 @@ func Open(context *block.Context, tracker *restore.Tracker, table *links.Table, 
 		block: context, restore: tracker, links: table, state: state,
 		checkpoints:       context.Store.Queue("checkpoints"),
 		events:            context.Store.Queue(statemachine.ColdPrefix + "events"),
+		outcomes:          context.Store.Queue(statemachine.ColdPrefix + "outcomes"),
 		records:           context.Store.Queue(statemachine.ColdPrefix + "history"),
 		recordCheckpoints: context.Store.Queue(statemachine.ColdPrefix + "history-checkpoints"),
 	}
@@ -72,10 +76,14 @@ func (l *Log) AppendRecord(history *ir.History) uint64 {
 }
 
 func (l *Log) getLogQueue(log inspect.Log) statemachine.Queue {
-	if log == inspect.LogHistory {
+	switch log {
+	case inspect.LogHistory:
 		return l.restore.AddLogOffset(l.records)
+	case inspect.LogOutcomes:
+		return l.outcomes // Its cursors detect a restore by themselves.
+	default:
+		return l.restore.AddLogOffset(l.events)
 	}
-	return l.restore.AddLogOffset(l.events)
 }
 
 // LocateLog implements the method of inspect.Gateway.

@@ -40,9 +40,10 @@ func (l *Log) getHistoryLimit() uint64 {
 	return archiveQuotaFactor * min(l.block.Limits.HistoryBytes, math.MaxUint64/archiveQuotaFactor)
 }
 
-// PruneRecords brings the events and the history back within their quotas.
+// PruneRecords brings the events, the outcomes and the history back within their quotas.
 func (l *Log) PruneRecords() {
 	trimQueue(l.events, l.block.Limits.EventBytes, l.events.Next())
+	trimQueue(l.outcomes, l.block.Limits.EventBytes, l.outcomes.Next()-1) // The newest record validates cursors.
 	trimQueue(l.records, l.getHistoryQuota(), cmp.Or(l.state.ArchiveCursor, l.records.Next()))
 	if index := l.getPrunedCheckpointIndex(); index > l.recordCheckpoints.First() {
 		l.recordCheckpoints.Release(index)

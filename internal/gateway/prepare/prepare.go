@@ -36,6 +36,7 @@ type Transaction struct {
 	OperationsHash ir.Hash              // of a client transaction
 	EstimatedWork  int                  // of a client transaction
 	PayloadHashes  []ir.Hash            // one per operation of a client transaction
+	KeyedHashes    []ir.Hash            // ir.Send.HashWithoutKey by operation, or nil if none has a key
 	LinkChange     protocol.Transaction // of a protocol transaction
 	Checkpoint     ir.Checkpoint        // of a delivery
 	Arrival        ir.Arrival           // of a delivery
@@ -80,6 +81,7 @@ func (d *Decoder) decodeBlock(batch *verifier.Batch, block statemachine.Block) *
 			}
 		} else if client, ok := transaction.Decoded.(*ir.ClientTransaction); ok {
 			transaction.PayloadHashes = hashPayloads(client.Operations)
+			transaction.KeyedHashes = hashKeyedSends(client.Operations)
 		}
 	}
 	return prepared
@@ -91,6 +93,18 @@ func hashPayloads(operations []ir.Operation) []ir.Hash {
 	for index, operation := range operations {
 		if send, ok := operation.(*ir.Send); ok {
 			hashes[index] = sha256.Sum256(send.Payload)
+		}
+	}
+	return hashes
+}
+
+func hashKeyedSends(operations []ir.Operation) (hashes []ir.Hash) {
+	for index, operation := range operations {
+		if ir.GetSendKey(operation) != nil {
+			if hashes == nil {
+				hashes = make([]ir.Hash, len(operations))
+			}
+			hashes[index] = operation.(*ir.Send).HashWithoutKey()
 		}
 	}
 	return hashes
@@ -149,7 +163,7 @@ func (d *Decoder) decodeInFormat(
 	switch transaction := decoded.(type) {
 	case *ir.ClientTransaction:
 		prepared.EstimatedWork = producers.EstimateWork(len(encoded), len(transaction.Operations)) +
-			producers.EstimateComputation(transaction.Operations)
+			producers.EstimateComputation(transaction.Operations) + producers.EstimateKeyWork(transaction.Operations)
 		client := batch.Registry.GetClient(transaction.Sender)
 		switch {
 		case transaction.Ledger != d.Ledger:

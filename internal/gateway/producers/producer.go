@@ -29,6 +29,8 @@ type producer struct {
 	isKnown, isShared bool
 	// A fence lasts until a transaction acknowledges its sequence.
 	fences channelFences
+	// keyResponse is set if the record is that of a keyed send. It is the value that storeResponse would store.
+	keyResponse []byte
 }
 
 // EncodeKey returns the key that identifies the producer of transaction.
@@ -41,6 +43,10 @@ func (t *Table) loadProducer(key []byte, transaction *ir.ClientTransaction) prod
 	p := producer{key: key, sender: transaction.Sender, last: transaction.Acknowledged}
 	p.acknowledged = p.last
 	if stored := t.block.Store.Get(persist.AddPrefix(persist.PrefixProducer, key)); stored != nil {
+		if stored[0] == keyRecordMarker {
+			p.decodeKeyRecord(stored)
+			return p
+		}
 		reader := wire.NewReader(stored)
 		p.isKnown, p.last, p.acknowledged, p.expiresAt = true, reader.Uint(), reader.Uint(), reader.Uint()
 		if p.isShared = reader.Remaining() > 0; p.isShared {
@@ -94,7 +100,10 @@ func (t *Table) applyClientTransaction(
 		return nil, err
 	}
 	if transaction.Sequence <= p.last {
-		return t.loadResponse(key, transaction.Sequence, operationsHash)
+		return t.loadResponse(&p, transaction.Sequence, operationsHash)
+	}
+	if p.keyResponse != nil { // A client may continue the producer of a key like any other.
+		t.block.Store.Set(getResponseKey(key, p.last), p.keyResponse)
 	}
 	t.releaseResponses(&p, transaction.Acknowledged)
 	if err := t.checkProducerShares(&p); err != nil {
@@ -116,11 +125,15 @@ func (t *Table) applyClientTransaction(
 	t.storeResponse(&p, operationsHash, encoded, hasRefusal)
 	t.saveProducer(&p)
 	if !p.isKnown {
-		t.state.ProducerCount++
-		t.recordProducerIncarnation(key)
-		t.expiries.Append(append(persist.EncodeFields(p.expiresAt), key...))
+		t.registerProducer(&p)
 	}
 	return encoded, nil
+}
+
+func (t *Table) registerProducer(p *producer) {
+	t.state.ProducerCount++
+	t.recordProducerIncarnation(p.key)
+	t.expiries.Append(append(persist.EncodeFields(p.expiresAt), p.key...))
 }
 
 // checkProducerShares says whether the sender's shares have room for p and for another response.
@@ -153,7 +166,10 @@ func (t *Table) ExpireProducers() {
 		key := reader.Rest()
 		p := t.loadProducer(key, &ir.ClientTransaction{Sender: ir.ReadName(wire.NewReader(key))})
 		isExpired := ir.Time(p.expiresAt) <= t.block.Time
-		if isExpired {
+		if isExpired && p.keyResponse != nil {
+			t.block.Work.AddWork(2 * block.KeyWork)
+			t.shares.Responses.Release(p.sender, p.responseBytes)
+		} else if isExpired {
 			if t.releaseResponses(&p, p.last); p.acknowledged < p.last {
 				t.saveProducer(&p)
 				return

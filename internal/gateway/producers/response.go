@@ -40,8 +40,16 @@ func (t *Table) storeResponse(p *producer, operationsHash ir.Hash, response []by
 	t.block.Store.Set(getResponseKey(p.key, p.last), append(value, response...))
 }
 
-func (t *Table) loadResponse(producerKey []byte, sequence uint64, operationsHash ir.Hash) ([]byte, *ir.Error) {
-	stored := t.block.Store.Get(getResponseKey(producerKey, sequence))
+// getStoredResponse returns the value of storeResponse for sequence, which p has applied, or nil.
+func (t *Table) getStoredResponse(p *producer, sequence uint64) []byte {
+	if p.keyResponse != nil {
+		return p.keyResponse
+	}
+	return t.block.Store.Get(getResponseKey(p.key, sequence))
+}
+
+func (t *Table) loadResponse(p *producer, sequence uint64, operationsHash ir.Hash) ([]byte, *ir.Error) {
+	stored := t.getStoredResponse(p, sequence)
 	if stored == nil {
 		return nil, ir.Errorf(ir.CodePruned,
 			"producer sequence %d was applied, and its response was acknowledged and dropped", sequence)
@@ -52,12 +60,16 @@ func (t *Table) loadResponse(producerKey []byte, sequence uint64, operationsHash
 		return nil, ir.Errorf(ir.CodeIdempotencyConflict,
 			"the idempotency key or producer sequence %d was used for different operations; use a new key", sequence)
 	}
+	return decompressResponse(response), nil
+}
+
+func decompressResponse(response []byte) []byte {
 	if response[0] != compressedMarker {
-		return response, nil
+		return response
 	}
 	response, err := s2.Decode(nil, response[1:])
 	persist.CheckStored(err)
-	return response, nil
+	return response
 }
 
 // getResponseSize returns the length of the response in a value of storeResponse.

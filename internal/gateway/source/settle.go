@@ -130,6 +130,7 @@ func (s *Source) finishMessage(
 	s.shares.Backlog.ReleaseBytes(group.Owner, header.ID.Destination, message.GetSize())
 	s.block.Totals.Settled++
 	s.block.Emit(&event.Event{Kind: event.Settled, ID: header.ID, Verdict: outcome.Verdict})
+	s.logOutcome(stream, header, group.GetCaller(header.ID.Application), outcome)
 	s.host.RunOutcome(group.Owner, header, outcome, message.Payload)
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/gateway/quota"
 	"github.com/fallowmere/hopgate/internal/gateway/restore"
 	"github.com/fallowmere/hopgate/internal/gateway/routegroup"
+	"github.com/fallowmere/hopgate/internal/outcomelog"
 	"github.com/fallowmere/hopgate/internal/share"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -45,6 +46,8 @@ type Source struct {
 	retry   *routegroup.Scheduler
 	state   *State
 	shares  *SendShares
+	// OnOutcome gets each outcome that is settled under rules version 4 or later.
+	OnOutcome func(outcomelog.Entry)
 	// outStreams indexes state.
 	outStreams map[ir.Stream]*outStream
 

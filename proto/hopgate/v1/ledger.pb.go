@@ -634,6 +634,96 @@ func (x *GetDestinationStatusResponse) GetReleased() bool {
 	return false
 }
 
+type GetDestinationStatusesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 256.
+	Requests      []*GetDestinationStatusRequest `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetDestinationStatusesRequest) Reset() {
+	*x = GetDestinationStatusesRequest{}
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetDestinationStatusesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetDestinationStatusesRequest) ProtoMessage() {}
+
+func (x *GetDestinationStatusesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetDestinationStatusesRequest.ProtoReflect.Descriptor instead.
+func (*GetDestinationStatusesRequest) Descriptor() ([]byte, []int) {
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *GetDestinationStatusesRequest) GetRequests() []*GetDestinationStatusRequest {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
+type GetDestinationStatusesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One per request, in order. An error of any request is the error of the call.
+	Statuses      []*GetDestinationStatusResponse `protobuf:"bytes,1,rep,name=statuses,proto3" json:"statuses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetDestinationStatusesResponse) Reset() {
+	*x = GetDestinationStatusesResponse{}
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetDestinationStatusesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetDestinationStatusesResponse) ProtoMessage() {}
+
+func (x *GetDestinationStatusesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetDestinationStatusesResponse.ProtoReflect.Descriptor instead.
+func (*GetDestinationStatusesResponse) Descriptor() ([]byte, []int) {
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *GetDestinationStatusesResponse) GetStatuses() []*GetDestinationStatusResponse {
+	if x != nil {
+		return x.Statuses
+	}
+	return nil
+}
+
 type FindArrivalRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Link          uint32                 `protobuf:"varint,1,opt,name=link,proto3" json:"link,omitempty"`
@@ -644,7 +734,7 @@ type FindArrivalRequest struct {
 
 func (x *FindArrivalRequest) Reset() {
 	*x = FindArrivalRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[8]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +746,7 @@ func (x *FindArrivalRequest) String() string {
 func (*FindArrivalRequest) ProtoMessage() {}
 
 func (x *FindArrivalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[8]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +759,7 @@ func (x *FindArrivalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindArrivalRequest.ProtoReflect.Descriptor instead.
 func (*FindArrivalRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FindArrivalRequest) GetLink() uint32 {
@@ -704,7 +794,7 @@ type FindArrivalResponse struct {
 
 func (x *FindArrivalResponse) Reset() {
 	*x = FindArrivalResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[9]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +806,7 @@ func (x *FindArrivalResponse) String() string {
 func (*FindArrivalResponse) ProtoMessage() {}
 
 func (x *FindArrivalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[9]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +819,7 @@ func (x *FindArrivalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindArrivalResponse.ProtoReflect.Descriptor instead.
 func (*FindArrivalResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FindArrivalResponse) GetAccepted() bool {
@@ -783,7 +873,7 @@ type ListArrivalsRequest struct {
 
 func (x *ListArrivalsRequest) Reset() {
 	*x = ListArrivalsRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[10]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +885,7 @@ func (x *ListArrivalsRequest) String() string {
 func (*ListArrivalsRequest) ProtoMessage() {}
 
 func (x *ListArrivalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[10]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +898,7 @@ func (x *ListArrivalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListArrivalsRequest.ProtoReflect.Descriptor instead.
 func (*ListArrivalsRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListArrivalsRequest) GetLink() uint32 {
@@ -831,7 +921,7 @@ type Arrival struct {
 
 func (x *Arrival) Reset() {
 	*x = Arrival{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[11]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +933,7 @@ func (x *Arrival) String() string {
 func (*Arrival) ProtoMessage() {}
 
 func (x *Arrival) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[11]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +946,7 @@ func (x *Arrival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrival.ProtoReflect.Descriptor instead.
 func (*Arrival) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Arrival) GetSenderHeight() uint64 {
@@ -898,7 +988,7 @@ type ListArrivalsResponse struct {
 
 func (x *ListArrivalsResponse) Reset() {
 	*x = ListArrivalsResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[12]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +1000,7 @@ func (x *ListArrivalsResponse) String() string {
 func (*ListArrivalsResponse) ProtoMessage() {}
 
 func (x *ListArrivalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[12]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +1013,7 @@ func (x *ListArrivalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListArrivalsResponse.ProtoReflect.Descriptor instead.
 func (*ListArrivalsResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListArrivalsResponse) GetArrivals() []*Arrival {
@@ -979,7 +1069,7 @@ type ListUnsettledRequest struct {
 
 func (x *ListUnsettledRequest) Reset() {
 	*x = ListUnsettledRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[13]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1081,7 @@ func (x *ListUnsettledRequest) String() string {
 func (*ListUnsettledRequest) ProtoMessage() {}
 
 func (x *ListUnsettledRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[13]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1094,7 @@ func (x *ListUnsettledRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUnsettledRequest.ProtoReflect.Descriptor instead.
 func (*ListUnsettledRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListUnsettledRequest) GetPageToken() []byte {
@@ -1060,7 +1150,7 @@ type ListUnsettledResponse struct {
 
 func (x *ListUnsettledResponse) Reset() {
 	*x = ListUnsettledResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[14]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1072,7 +1162,7 @@ func (x *ListUnsettledResponse) String() string {
 func (*ListUnsettledResponse) ProtoMessage() {}
 
 func (x *ListUnsettledResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[14]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1085,7 +1175,7 @@ func (x *ListUnsettledResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUnsettledResponse.ProtoReflect.Descriptor instead.
 func (*ListUnsettledResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListUnsettledResponse) GetMessages() []*SourceStatus {
@@ -1102,6 +1192,583 @@ func (x *ListUnsettledResponse) GetNextPageToken() []byte {
 	return nil
 }
 
+type GetKeyResultRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The client that wrote with key.
+	Sender        string `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
+	Key           string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetKeyResultRequest) Reset() {
+	*x = GetKeyResultRequest{}
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetKeyResultRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetKeyResultRequest) ProtoMessage() {}
+
+func (x *GetKeyResultRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetKeyResultRequest.ProtoReflect.Descriptor instead.
+func (*GetKeyResultRequest) Descriptor() ([]byte, []int) {
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *GetKeyResultRequest) GetSender() string {
+	if x != nil {
+		return x.Sender
+	}
+	return ""
+}
+
+func (x *GetKeyResultRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+type GetKeyResultResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One element per operation of the write.
+	Results       []*OperationResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetKeyResultResponse) Reset() {
+	*x = GetKeyResultResponse{}
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetKeyResultResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetKeyResultResponse) ProtoMessage() {}
+
+func (x *GetKeyResultResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetKeyResultResponse.ProtoReflect.Descriptor instead.
+func (*GetKeyResultResponse) Descriptor() ([]byte, []int) {
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *GetKeyResultResponse) GetResults() []*OperationResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+// Outcome is a message's outcome as its source has settled it.
+type Outcome struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The after with which a reader continues behind this outcome.
+	Cursor  string `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Id      string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Verdict string `protobuf:"bytes,3,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	// The application's result, or with application_error its error text.
+	Result []byte `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"`
+	// The client that sent the message. Empty for an application's message.
+	Sender string `protobuf:"bytes,5,opt,name=sender,proto3" json:"sender,omitempty"`
+	// The client whose call made the application send the message, if any.
+	Caller  string `protobuf:"bytes,6,opt,name=caller,proto3" json:"caller,omitempty"`
+	Channel string `protobuf:"bytes,7,opt,name=channel,proto3" json:"channel,omitempty"`
+	// Set if an administrator chose the verdict.
+	Resolved bool `protobuf:"varint,8,opt,name=resolved,proto3" json:"resolved,omitempty"`
+	// The time of the settling block.
+	Time          *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Outcome) Reset() {
+	*x = Outcome{}
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Outcome) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Outcome) ProtoMessage() {}
+
+func (x *Outcome) ProtoReflect() protoreflect.Message {
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
+func (*Outcome) Descriptor() ([]byte, []int) {
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Outcome) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *Outcome) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Outcome) GetVerdict() string {
+	if x != nil {
+		return x.Verdict
+	}
+	return ""
+}
+
+func (x *Outcome) GetResult() []byte {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+func (x *Outcome) GetSender() string {
+	if x != nil {
+		return x.Sender
+	}
+	return ""
+}
+
+func (x *Outcome) GetCaller() string {
+	if x != nil {
+		return x.Caller
+	}
+	return ""
+}
+
+func (x *Outcome) GetChannel() string {
+	if x != nil {
+		return x.Channel
+	}
+	return ""
+}
+
+func (x *Outcome) GetResolved() bool {
+	if x != nil {
+		return x.Resolved
+	}
+	return false
+}
+
+func (x *Outcome) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+type ListOutcomesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A cursor of this ledger, or empty for the oldest retained outcome. A cursor that would skip an outcome
+	// gives pruned or cursor_ahead.
+	After string `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
+	// Each of these, unless empty, restricts the list. sender also matches an outcome's caller.
+	Sender        string `protobuf:"bytes,2,opt,name=sender,proto3" json:"sender,omitempty"`
+	Application   string `protobuf:"bytes,3,opt,name=application,proto3" json:"application,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListOutcomesRequest) Reset() {
+	*x = ListOutcomesRequest{}
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListOutcomesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListOutcomesRequest) ProtoMessage() {}
+
+func (x *ListOutcomesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListOutcomesRequest.ProtoReflect.Descriptor instead.
+func (*ListOutcomesRequest) Descriptor() ([]byte, []int) {
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ListOutcomesRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *ListOutcomesRequest) GetSender() string {
+	if x != nil {
+		return x.Sender
+	}
+	return ""
+}
+
+func (x *ListOutcomesRequest) GetApplication() string {
+	if x != nil {
+		return x.Application
+	}
+	return ""
+}
+
+type ListOutcomesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order of their settlement. A filter can make a page empty.
+	Outcomes []*Outcome `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	// The after for the next page. It has passed the outcomes that the filter omits.
+	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Set if the ledger had no later outcome.
+	Complete      bool `protobuf:"varint,3,opt,name=complete,proto3" json:"complete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListOutcomesResponse) Reset() {
+	*x = ListOutcomesResponse{}
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListOutcomesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListOutcomesResponse) ProtoMessage() {}
+
+func (x *ListOutcomesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListOutcomesResponse.ProtoReflect.Descriptor instead.
+func (*ListOutcomesResponse) Descriptor() ([]byte, []int) {
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ListOutcomesResponse) GetOutcomes() []*Outcome {
+	if x != nil {
+		return x.Outcomes
+	}
+	return nil
+}
+
+func (x *ListOutcomesResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ListOutcomesResponse) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
+}
+
+// The fields are as in ListOutcomesRequest.
+type FollowOutcomesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         string                 `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
+	Sender        string                 `protobuf:"bytes,2,opt,name=sender,proto3" json:"sender,omitempty"`
+	Application   string                 `protobuf:"bytes,3,opt,name=application,proto3" json:"application,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FollowOutcomesRequest) Reset() {
+	*x = FollowOutcomesRequest{}
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FollowOutcomesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FollowOutcomesRequest) ProtoMessage() {}
+
+func (x *FollowOutcomesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FollowOutcomesRequest.ProtoReflect.Descriptor instead.
+func (*FollowOutcomesRequest) Descriptor() ([]byte, []int) {
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *FollowOutcomesRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *FollowOutcomesRequest) GetSender() string {
+	if x != nil {
+		return x.Sender
+	}
+	return ""
+}
+
+func (x *FollowOutcomesRequest) GetApplication() string {
+	if x != nil {
+		return x.Application
+	}
+	return ""
+}
+
+// The fields are as in ListOutcomesResponse. A heartbeat has no outcomes.
+type FollowOutcomesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Outcomes      []*Outcome             `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	Cursor        string                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FollowOutcomesResponse) Reset() {
+	*x = FollowOutcomesResponse{}
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FollowOutcomesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FollowOutcomesResponse) ProtoMessage() {}
+
+func (x *FollowOutcomesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FollowOutcomesResponse.ProtoReflect.Descriptor instead.
+func (*FollowOutcomesResponse) Descriptor() ([]byte, []int) {
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *FollowOutcomesResponse) GetOutcomes() []*Outcome {
+	if x != nil {
+		return x.Outcomes
+	}
+	return nil
+}
+
+func (x *FollowOutcomesResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+type FollowSequencesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ledger must be the source or the destination.
+	Source        string `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	Destination   string `protobuf:"bytes,2,opt,name=destination,proto3" json:"destination,omitempty"`
+	Application   string `protobuf:"bytes,3,opt,name=application,proto3" json:"application,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FollowSequencesRequest) Reset() {
+	*x = FollowSequencesRequest{}
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FollowSequencesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FollowSequencesRequest) ProtoMessage() {}
+
+func (x *FollowSequencesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FollowSequencesRequest.ProtoReflect.Descriptor instead.
+func (*FollowSequencesRequest) Descriptor() ([]byte, []int) {
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *FollowSequencesRequest) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *FollowSequencesRequest) GetDestination() string {
+	if x != nil {
+		return x.Destination
+	}
+	return ""
+}
+
+func (x *FollowSequencesRequest) GetApplication() string {
+	if x != nil {
+		return x.Application
+	}
+	return ""
+}
+
+type FollowSequencesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Every sequence up to watermark has a verdict.
+	Watermark uint64 `protobuf:"varint,1,opt,name=watermark,proto3" json:"watermark,omitempty"`
+	// Further sequences with a verdict, as pairs of a first sequence and a count.
+	Ranges []uint64 `protobuf:"varint,2,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
+	// At the source, the sequence of the next message. At the destination it is 1, and in a heartbeat 0.
+	Next          uint64 `protobuf:"varint,3,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FollowSequencesResponse) Reset() {
+	*x = FollowSequencesResponse{}
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FollowSequencesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FollowSequencesResponse) ProtoMessage() {}
+
+func (x *FollowSequencesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FollowSequencesResponse.ProtoReflect.Descriptor instead.
+func (*FollowSequencesResponse) Descriptor() ([]byte, []int) {
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *FollowSequencesResponse) GetWatermark() uint64 {
+	if x != nil {
+		return x.Watermark
+	}
+	return 0
+}
+
+func (x *FollowSequencesResponse) GetRanges() []uint64 {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+func (x *FollowSequencesResponse) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
 type GetProofRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1113,7 +1780,7 @@ type GetProofRequest struct {
 
 func (x *GetProofRequest) Reset() {
 	*x = GetProofRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[15]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1792,7 @@ func (x *GetProofRequest) String() string {
 func (*GetProofRequest) ProtoMessage() {}
 
 func (x *GetProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[15]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1805,7 @@ func (x *GetProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProofRequest.ProtoReflect.Descriptor instead.
 func (*GetProofRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetProofRequest) GetId() string {
@@ -1165,7 +1832,7 @@ type GetProofResponse struct {
 
 func (x *GetProofResponse) Reset() {
 	*x = GetProofResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[16]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1844,7 @@ func (x *GetProofResponse) String() string {
 func (*GetProofResponse) ProtoMessage() {}
 
 func (x *GetProofResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[16]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1857,7 @@ func (x *GetProofResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProofResponse.ProtoReflect.Descriptor instead.
 func (*GetProofResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetProofResponse) GetProof() []byte {
@@ -1210,7 +1877,7 @@ type CertifyHistoryRequest struct {
 
 func (x *CertifyHistoryRequest) Reset() {
 	*x = CertifyHistoryRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[17]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1889,7 @@ func (x *CertifyHistoryRequest) String() string {
 func (*CertifyHistoryRequest) ProtoMessage() {}
 
 func (x *CertifyHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[17]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1902,7 @@ func (x *CertifyHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertifyHistoryRequest.ProtoReflect.Descriptor instead.
 func (*CertifyHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CertifyHistoryRequest) GetIndex() uint64 {
@@ -1257,7 +1924,7 @@ type CertifyHistoryResponse struct {
 
 func (x *CertifyHistoryResponse) Reset() {
 	*x = CertifyHistoryResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[18]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1936,7 @@ func (x *CertifyHistoryResponse) String() string {
 func (*CertifyHistoryResponse) ProtoMessage() {}
 
 func (x *CertifyHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[18]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1949,7 @@ func (x *CertifyHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertifyHistoryResponse.ProtoReflect.Descriptor instead.
 func (*CertifyHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CertifyHistoryResponse) GetCertificate() []byte {
@@ -1310,7 +1977,7 @@ type ListRefusalsRequest struct {
 
 func (x *ListRefusalsRequest) Reset() {
 	*x = ListRefusalsRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[19]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1989,7 @@ func (x *ListRefusalsRequest) String() string {
 func (*ListRefusalsRequest) ProtoMessage() {}
 
 func (x *ListRefusalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[19]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +2002,7 @@ func (x *ListRefusalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRefusalsRequest.ProtoReflect.Descriptor instead.
 func (*ListRefusalsRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListRefusalsRequest) GetAfter() uint64 {
@@ -1361,7 +2028,7 @@ type ListRefusalsResponse struct {
 
 func (x *ListRefusalsResponse) Reset() {
 	*x = ListRefusalsResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[20]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1373,7 +2040,7 @@ func (x *ListRefusalsResponse) String() string {
 func (*ListRefusalsResponse) ProtoMessage() {}
 
 func (x *ListRefusalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[20]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1386,7 +2053,7 @@ func (x *ListRefusalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRefusalsResponse.ProtoReflect.Descriptor instead.
 func (*ListRefusalsResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListRefusalsResponse) GetRefusals() []*Refusal {
@@ -1406,7 +2073,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[21]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +2085,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[21]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +2098,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *QueryRequest) GetApplication() string {
@@ -1457,7 +2124,7 @@ type QueryResponse struct {
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[22]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +2136,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[22]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +2149,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *QueryResponse) GetResponse() []byte {
@@ -1502,7 +2169,7 @@ type FollowQueryRequest struct {
 
 func (x *FollowQueryRequest) Reset() {
 	*x = FollowQueryRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[23]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1514,7 +2181,7 @@ func (x *FollowQueryRequest) String() string {
 func (*FollowQueryRequest) ProtoMessage() {}
 
 func (x *FollowQueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[23]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1527,7 +2194,7 @@ func (x *FollowQueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowQueryRequest.ProtoReflect.Descriptor instead.
 func (*FollowQueryRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *FollowQueryRequest) GetApplication() string {
@@ -1554,7 +2221,7 @@ type FollowQueryResponse struct {
 
 func (x *FollowQueryResponse) Reset() {
 	*x = FollowQueryResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[24]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1566,7 +2233,7 @@ func (x *FollowQueryResponse) String() string {
 func (*FollowQueryResponse) ProtoMessage() {}
 
 func (x *FollowQueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[24]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,7 +2246,7 @@ func (x *FollowQueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowQueryResponse.ProtoReflect.Descriptor instead.
 func (*FollowQueryResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *FollowQueryResponse) GetResponse() []byte {
@@ -1601,7 +2268,7 @@ type ReadInboxRequest struct {
 
 func (x *ReadInboxRequest) Reset() {
 	*x = ReadInboxRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[25]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +2280,7 @@ func (x *ReadInboxRequest) String() string {
 func (*ReadInboxRequest) ProtoMessage() {}
 
 func (x *ReadInboxRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[25]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +2293,7 @@ func (x *ReadInboxRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadInboxRequest.ProtoReflect.Descriptor instead.
 func (*ReadInboxRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReadInboxRequest) GetAfter() uint64 {
@@ -1654,7 +2321,7 @@ type ReadInboxResponse struct {
 
 func (x *ReadInboxResponse) Reset() {
 	*x = ReadInboxResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[26]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1666,7 +2333,7 @@ func (x *ReadInboxResponse) String() string {
 func (*ReadInboxResponse) ProtoMessage() {}
 
 func (x *ReadInboxResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[26]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1679,7 +2346,7 @@ func (x *ReadInboxResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadInboxResponse.ProtoReflect.Descriptor instead.
 func (*ReadInboxResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ReadInboxResponse) GetEntries() []*InboxEntry {
@@ -1705,7 +2372,7 @@ type FollowInboxRequest struct {
 
 func (x *FollowInboxRequest) Reset() {
 	*x = FollowInboxRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[27]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +2384,7 @@ func (x *FollowInboxRequest) String() string {
 func (*FollowInboxRequest) ProtoMessage() {}
 
 func (x *FollowInboxRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[27]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +2397,7 @@ func (x *FollowInboxRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowInboxRequest.ProtoReflect.Descriptor instead.
 func (*FollowInboxRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *FollowInboxRequest) GetAfter() uint64 {
@@ -1750,7 +2417,7 @@ type FollowInboxResponse struct {
 
 func (x *FollowInboxResponse) Reset() {
 	*x = FollowInboxResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[28]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +2429,7 @@ func (x *FollowInboxResponse) String() string {
 func (*FollowInboxResponse) ProtoMessage() {}
 
 func (x *FollowInboxResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[28]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +2442,7 @@ func (x *FollowInboxResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowInboxResponse.ProtoReflect.Descriptor instead.
 func (*FollowInboxResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *FollowInboxResponse) GetEntries() []*InboxEntry {
@@ -1794,7 +2461,7 @@ type GetLogBoundsRequest struct {
 
 func (x *GetLogBoundsRequest) Reset() {
 	*x = GetLogBoundsRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[29]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1806,7 +2473,7 @@ func (x *GetLogBoundsRequest) String() string {
 func (*GetLogBoundsRequest) ProtoMessage() {}
 
 func (x *GetLogBoundsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[29]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1819,7 +2486,7 @@ func (x *GetLogBoundsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogBoundsRequest.ProtoReflect.Descriptor instead.
 func (*GetLogBoundsRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetLogBoundsRequest) GetLog() Log {
@@ -1843,7 +2510,7 @@ type GetLogBoundsResponse struct {
 
 func (x *GetLogBoundsResponse) Reset() {
 	*x = GetLogBoundsResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[30]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1855,7 +2522,7 @@ func (x *GetLogBoundsResponse) String() string {
 func (*GetLogBoundsResponse) ProtoMessage() {}
 
 func (x *GetLogBoundsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[30]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1868,7 +2535,7 @@ func (x *GetLogBoundsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogBoundsResponse.ProtoReflect.Descriptor instead.
 func (*GetLogBoundsResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetLogBoundsResponse) GetFirst() uint64 {
@@ -1902,7 +2569,7 @@ type FollowLogRequest struct {
 
 func (x *FollowLogRequest) Reset() {
 	*x = FollowLogRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[31]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +2581,7 @@ func (x *FollowLogRequest) String() string {
 func (*FollowLogRequest) ProtoMessage() {}
 
 func (x *FollowLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[31]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +2594,7 @@ func (x *FollowLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowLogRequest.ProtoReflect.Descriptor instead.
 func (*FollowLogRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *FollowLogRequest) GetLog() Log {
@@ -1958,7 +2625,7 @@ type FollowLogResponse struct {
 
 func (x *FollowLogResponse) Reset() {
 	*x = FollowLogResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[32]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1970,7 +2637,7 @@ func (x *FollowLogResponse) String() string {
 func (*FollowLogResponse) ProtoMessage() {}
 
 func (x *FollowLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[32]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1983,7 +2650,7 @@ func (x *FollowLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowLogResponse.ProtoReflect.Descriptor instead.
 func (*FollowLogResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *FollowLogResponse) GetFirst() uint64 {
@@ -2015,7 +2682,7 @@ type GetOverviewRequest struct {
 
 func (x *GetOverviewRequest) Reset() {
 	*x = GetOverviewRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[33]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2027,7 +2694,7 @@ func (x *GetOverviewRequest) String() string {
 func (*GetOverviewRequest) ProtoMessage() {}
 
 func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[33]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2040,7 +2707,7 @@ func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOverviewRequest.ProtoReflect.Descriptor instead.
 func (*GetOverviewRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 type GetOverviewResponse struct {
@@ -2075,7 +2742,7 @@ type GetOverviewResponse struct {
 
 func (x *GetOverviewResponse) Reset() {
 	*x = GetOverviewResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[34]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2087,7 +2754,7 @@ func (x *GetOverviewResponse) String() string {
 func (*GetOverviewResponse) ProtoMessage() {}
 
 func (x *GetOverviewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[34]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2100,7 +2767,7 @@ func (x *GetOverviewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOverviewResponse.ProtoReflect.Descriptor instead.
 func (*GetOverviewResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetOverviewResponse) GetLedger() string {
@@ -2239,7 +2906,7 @@ type ListChannelsRequest struct {
 
 func (x *ListChannelsRequest) Reset() {
 	*x = ListChannelsRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[35]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2251,7 +2918,7 @@ func (x *ListChannelsRequest) String() string {
 func (*ListChannelsRequest) ProtoMessage() {}
 
 func (x *ListChannelsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[35]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2264,7 +2931,7 @@ func (x *ListChannelsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChannelsRequest.ProtoReflect.Descriptor instead.
 func (*ListChannelsRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListChannelsRequest) GetPageToken() []byte {
@@ -2286,7 +2953,7 @@ type ListChannelsResponse struct {
 
 func (x *ListChannelsResponse) Reset() {
 	*x = ListChannelsResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[36]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2298,7 +2965,7 @@ func (x *ListChannelsResponse) String() string {
 func (*ListChannelsResponse) ProtoMessage() {}
 
 func (x *ListChannelsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[36]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2311,7 +2978,7 @@ func (x *ListChannelsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChannelsResponse.ProtoReflect.Descriptor instead.
 func (*ListChannelsResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListChannelsResponse) GetStalledChannels() []*StalledChannel {
@@ -2348,7 +3015,7 @@ type ArchiveState struct {
 
 func (x *ArchiveState) Reset() {
 	*x = ArchiveState{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[37]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2360,7 +3027,7 @@ func (x *ArchiveState) String() string {
 func (*ArchiveState) ProtoMessage() {}
 
 func (x *ArchiveState) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[37]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2373,7 +3040,7 @@ func (x *ArchiveState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveState.ProtoReflect.Descriptor instead.
 func (*ArchiveState) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ArchiveState) GetOldestTime() *timestamppb.Timestamp {
@@ -2415,7 +3082,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[38]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2427,7 +3094,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[38]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2440,7 +3107,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Restore) GetIncarnation() uint32 {
@@ -2499,7 +3166,7 @@ type SequenceRange struct {
 
 func (x *SequenceRange) Reset() {
 	*x = SequenceRange{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[39]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2511,7 +3178,7 @@ func (x *SequenceRange) String() string {
 func (*SequenceRange) ProtoMessage() {}
 
 func (x *SequenceRange) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[39]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2524,7 +3191,7 @@ func (x *SequenceRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequenceRange.ProtoReflect.Descriptor instead.
 func (*SequenceRange) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *SequenceRange) GetSource() string {
@@ -2571,7 +3238,7 @@ type ListRevisionsRequest struct {
 
 func (x *ListRevisionsRequest) Reset() {
 	*x = ListRevisionsRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[40]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2583,7 +3250,7 @@ func (x *ListRevisionsRequest) String() string {
 func (*ListRevisionsRequest) ProtoMessage() {}
 
 func (x *ListRevisionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[40]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2596,7 +3263,7 @@ func (x *ListRevisionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevisionsRequest.ProtoReflect.Descriptor instead.
 func (*ListRevisionsRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ListRevisionsRequest) GetAfter() uint64 {
@@ -2626,7 +3293,7 @@ type ListRevisionsResponse struct {
 
 func (x *ListRevisionsResponse) Reset() {
 	*x = ListRevisionsResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[41]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2638,7 +3305,7 @@ func (x *ListRevisionsResponse) String() string {
 func (*ListRevisionsResponse) ProtoMessage() {}
 
 func (x *ListRevisionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[41]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2651,7 +3318,7 @@ func (x *ListRevisionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevisionsResponse.ProtoReflect.Descriptor instead.
 func (*ListRevisionsResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListRevisionsResponse) GetRevisions() [][]byte {
@@ -2704,7 +3371,7 @@ type GetReplicaStatusRequest struct {
 
 func (x *GetReplicaStatusRequest) Reset() {
 	*x = GetReplicaStatusRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[42]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2716,7 +3383,7 @@ func (x *GetReplicaStatusRequest) String() string {
 func (*GetReplicaStatusRequest) ProtoMessage() {}
 
 func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[42]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2729,7 +3396,7 @@ func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicaStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 type GetReplicaStatusResponse struct {
@@ -2749,7 +3416,7 @@ type GetReplicaStatusResponse struct {
 
 func (x *GetReplicaStatusResponse) Reset() {
 	*x = GetReplicaStatusResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[43]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2761,7 +3428,7 @@ func (x *GetReplicaStatusResponse) String() string {
 func (*GetReplicaStatusResponse) ProtoMessage() {}
 
 func (x *GetReplicaStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[43]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2774,7 +3441,7 @@ func (x *GetReplicaStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicaStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GetReplicaStatusResponse) GetLeader() string {
@@ -2858,7 +3525,11 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\x0fhighest_decided\x18\v \x01(\x04R\x0ehighestDecided\x12)\n" +
 	"\x10blocker_sequence\x18\f \x01(\x04R\x0fblockerSequence\x12'\n" +
 	"\x0fdeferral_reason\x18\r \x01(\tR\x0edeferralReason\x12\x1a\n" +
-	"\breleased\x18\x0e \x01(\bR\breleased\"M\n" +
+	"\breleased\x18\x0e \x01(\bR\breleased\"d\n" +
+	"\x1dGetDestinationStatusesRequest\x12C\n" +
+	"\brequests\x18\x01 \x03(\v2'.hopgate.v1.GetDestinationStatusRequestR\brequests\"f\n" +
+	"\x1eGetDestinationStatusesResponse\x12D\n" +
+	"\bstatuses\x18\x01 \x03(\v2(.hopgate.v1.GetDestinationStatusResponseR\bstatuses\"M\n" +
 	"\x12FindArrivalRequest\x12\x12\n" +
 	"\x04link\x18\x01 \x01(\rR\x04link\x12#\n" +
 	"\rsender_height\x18\x02 \x01(\x04R\fsenderHeight\"\xff\x01\n" +
@@ -2893,7 +3564,45 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\vapplication\x18\x06 \x01(\tR\vapplication\"u\n" +
 	"\x15ListUnsettledResponse\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.hopgate.v1.SourceStatusR\bmessages\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"9\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"?\n" +
+	"\x13GetKeyResultRequest\x12\x16\n" +
+	"\x06sender\x18\x01 \x01(\tR\x06sender\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\"M\n" +
+	"\x14GetKeyResultResponse\x125\n" +
+	"\aresults\x18\x01 \x03(\v2\x1b.hopgate.v1.OperationResultR\aresults\"\xf9\x01\n" +
+	"\aOutcome\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
+	"\averdict\x18\x03 \x01(\tR\averdict\x12\x16\n" +
+	"\x06result\x18\x04 \x01(\fR\x06result\x12\x16\n" +
+	"\x06sender\x18\x05 \x01(\tR\x06sender\x12\x16\n" +
+	"\x06caller\x18\x06 \x01(\tR\x06caller\x12\x18\n" +
+	"\achannel\x18\a \x01(\tR\achannel\x12\x1a\n" +
+	"\bresolved\x18\b \x01(\bR\bresolved\x12.\n" +
+	"\x04time\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"e\n" +
+	"\x13ListOutcomesRequest\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\tR\x05after\x12\x16\n" +
+	"\x06sender\x18\x02 \x01(\tR\x06sender\x12 \n" +
+	"\vapplication\x18\x03 \x01(\tR\vapplication\"{\n" +
+	"\x14ListOutcomesResponse\x12/\n" +
+	"\boutcomes\x18\x01 \x03(\v2\x13.hopgate.v1.OutcomeR\boutcomes\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x1a\n" +
+	"\bcomplete\x18\x03 \x01(\bR\bcomplete\"g\n" +
+	"\x15FollowOutcomesRequest\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\tR\x05after\x12\x16\n" +
+	"\x06sender\x18\x02 \x01(\tR\x06sender\x12 \n" +
+	"\vapplication\x18\x03 \x01(\tR\vapplication\"a\n" +
+	"\x16FollowOutcomesResponse\x12/\n" +
+	"\boutcomes\x18\x01 \x03(\v2\x13.hopgate.v1.OutcomeR\boutcomes\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"t\n" +
+	"\x16FollowSequencesRequest\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\tR\x06source\x12 \n" +
+	"\vdestination\x18\x02 \x01(\tR\vdestination\x12 \n" +
+	"\vapplication\x18\x03 \x01(\tR\vapplication\"c\n" +
+	"\x17FollowSequencesResponse\x12\x1c\n" +
+	"\twatermark\x18\x01 \x01(\x04R\twatermark\x12\x16\n" +
+	"\x06ranges\x18\x02 \x03(\x04R\x06ranges\x12\x12\n" +
+	"\x04next\x18\x03 \x01(\x04R\x04next\"9\n" +
 	"\x0fGetProofRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\tR\x06digest\"(\n" +
@@ -3017,15 +3726,20 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\x0fLOG_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
 	"LOG_EVENTS\x10\x01\x12\x0f\n" +
-	"\vLOG_HISTORY\x10\x022\xfd\f\n" +
+	"\vLOG_HISTORY\x10\x022\xcd\x10\n" +
 	"\rLedgerService\x12?\n" +
 	"\x06Submit\x12\x19.hopgate.v1.SubmitRequest\x1a\x1a.hopgate.v1.SubmitResponse\x12U\n" +
 	"\fSubmitStream\x12\x1f.hopgate.v1.SubmitStreamRequest\x1a .hopgate.v1.SubmitStreamResponse(\x010\x01\x12Z\n" +
 	"\x0fGetSourceStatus\x12\".hopgate.v1.GetSourceStatusRequest\x1a#.hopgate.v1.GetSourceStatusResponse\x12i\n" +
-	"\x14GetDestinationStatus\x12'.hopgate.v1.GetDestinationStatusRequest\x1a(.hopgate.v1.GetDestinationStatusResponse\x12N\n" +
+	"\x14GetDestinationStatus\x12'.hopgate.v1.GetDestinationStatusRequest\x1a(.hopgate.v1.GetDestinationStatusResponse\x12o\n" +
+	"\x16GetDestinationStatuses\x12).hopgate.v1.GetDestinationStatusesRequest\x1a*.hopgate.v1.GetDestinationStatusesResponse\x12N\n" +
 	"\vFindArrival\x12\x1e.hopgate.v1.FindArrivalRequest\x1a\x1f.hopgate.v1.FindArrivalResponse\x12Q\n" +
 	"\fListArrivals\x12\x1f.hopgate.v1.ListArrivalsRequest\x1a .hopgate.v1.ListArrivalsResponse\x12T\n" +
-	"\rListUnsettled\x12 .hopgate.v1.ListUnsettledRequest\x1a!.hopgate.v1.ListUnsettledResponse\x12E\n" +
+	"\rListUnsettled\x12 .hopgate.v1.ListUnsettledRequest\x1a!.hopgate.v1.ListUnsettledResponse\x12Q\n" +
+	"\fGetKeyResult\x12\x1f.hopgate.v1.GetKeyResultRequest\x1a .hopgate.v1.GetKeyResultResponse\x12Q\n" +
+	"\fListOutcomes\x12\x1f.hopgate.v1.ListOutcomesRequest\x1a .hopgate.v1.ListOutcomesResponse\x12Y\n" +
+	"\x0eFollowOutcomes\x12!.hopgate.v1.FollowOutcomesRequest\x1a\".hopgate.v1.FollowOutcomesResponse0\x01\x12\\\n" +
+	"\x0fFollowSequences\x12\".hopgate.v1.FollowSequencesRequest\x1a#.hopgate.v1.FollowSequencesResponse0\x01\x12E\n" +
 	"\bGetProof\x12\x1b.hopgate.v1.GetProofRequest\x1a\x1c.hopgate.v1.GetProofResponse\x12W\n" +
 	"\x0eCertifyHistory\x12!.hopgate.v1.CertifyHistoryRequest\x1a\".hopgate.v1.CertifyHistoryResponse\x12Q\n" +
 	"\fListRefusals\x12\x1f.hopgate.v1.ListRefusalsRequest\x1a .hopgate.v1.ListRefusalsResponse\x12<\n" +
@@ -3053,155 +3767,182 @@ func file_hopgate_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_hopgate_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_hopgate_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_hopgate_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_hopgate_v1_ledger_proto_goTypes = []any{
-	(Log)(0),                             // 0: hopgate.v1.Log
-	(*SubmitRequest)(nil),                // 1: hopgate.v1.SubmitRequest
-	(*SubmitResponse)(nil),               // 2: hopgate.v1.SubmitResponse
-	(*SubmitStreamRequest)(nil),          // 3: hopgate.v1.SubmitStreamRequest
-	(*SubmitStreamResponse)(nil),         // 4: hopgate.v1.SubmitStreamResponse
-	(*GetSourceStatusRequest)(nil),       // 5: hopgate.v1.GetSourceStatusRequest
-	(*GetSourceStatusResponse)(nil),      // 6: hopgate.v1.GetSourceStatusResponse
-	(*GetDestinationStatusRequest)(nil),  // 7: hopgate.v1.GetDestinationStatusRequest
-	(*GetDestinationStatusResponse)(nil), // 8: hopgate.v1.GetDestinationStatusResponse
-	(*FindArrivalRequest)(nil),           // 9: hopgate.v1.FindArrivalRequest
-	(*FindArrivalResponse)(nil),          // 10: hopgate.v1.FindArrivalResponse
-	(*ListArrivalsRequest)(nil),          // 11: hopgate.v1.ListArrivalsRequest
-	(*Arrival)(nil),                      // 12: hopgate.v1.Arrival
-	(*ListArrivalsResponse)(nil),         // 13: hopgate.v1.ListArrivalsResponse
-	(*ListUnsettledRequest)(nil),         // 14: hopgate.v1.ListUnsettledRequest
-	(*ListUnsettledResponse)(nil),        // 15: hopgate.v1.ListUnsettledResponse
-	(*GetProofRequest)(nil),              // 16: hopgate.v1.GetProofRequest
-	(*GetProofResponse)(nil),             // 17: hopgate.v1.GetProofResponse
-	(*CertifyHistoryRequest)(nil),        // 18: hopgate.v1.CertifyHistoryRequest
-	(*CertifyHistoryResponse)(nil),       // 19: hopgate.v1.CertifyHistoryResponse
-	(*ListRefusalsRequest)(nil),          // 20: hopgate.v1.ListRefusalsRequest
-	(*ListRefusalsResponse)(nil),         // 21: hopgate.v1.ListRefusalsResponse
-	(*QueryRequest)(nil),                 // 22: hopgate.v1.QueryRequest
-	(*QueryResponse)(nil),                // 23: hopgate.v1.QueryResponse
-	(*FollowQueryRequest)(nil),           // 24: hopgate.v1.FollowQueryRequest
-	(*FollowQueryResponse)(nil),          // 25: hopgate.v1.FollowQueryResponse
-	(*ReadInboxRequest)(nil),             // 26: hopgate.v1.ReadInboxRequest
-	(*ReadInboxResponse)(nil),            // 27: hopgate.v1.ReadInboxResponse
-	(*FollowInboxRequest)(nil),           // 28: hopgate.v1.FollowInboxRequest
-	(*FollowInboxResponse)(nil),          // 29: hopgate.v1.FollowInboxResponse
-	(*GetLogBoundsRequest)(nil),          // 30: hopgate.v1.GetLogBoundsRequest
-	(*GetLogBoundsResponse)(nil),         // 31: hopgate.v1.GetLogBoundsResponse
-	(*FollowLogRequest)(nil),             // 32: hopgate.v1.FollowLogRequest
-	(*FollowLogResponse)(nil),            // 33: hopgate.v1.FollowLogResponse
-	(*GetOverviewRequest)(nil),           // 34: hopgate.v1.GetOverviewRequest
-	(*GetOverviewResponse)(nil),          // 35: hopgate.v1.GetOverviewResponse
-	(*ListChannelsRequest)(nil),          // 36: hopgate.v1.ListChannelsRequest
-	(*ListChannelsResponse)(nil),         // 37: hopgate.v1.ListChannelsResponse
-	(*ArchiveState)(nil),                 // 38: hopgate.v1.ArchiveState
-	(*Restore)(nil),                      // 39: hopgate.v1.Restore
-	(*SequenceRange)(nil),                // 40: hopgate.v1.SequenceRange
-	(*ListRevisionsRequest)(nil),         // 41: hopgate.v1.ListRevisionsRequest
-	(*ListRevisionsResponse)(nil),        // 42: hopgate.v1.ListRevisionsResponse
-	(*GetReplicaStatusRequest)(nil),      // 43: hopgate.v1.GetReplicaStatusRequest
-	(*GetReplicaStatusResponse)(nil),     // 44: hopgate.v1.GetReplicaStatusResponse
-	nil,                                  // 45: hopgate.v1.GetOverviewResponse.RefusalsEntry
-	(*OperationResult)(nil),              // 46: hopgate.v1.OperationResult
-	(*Error)(nil),                        // 47: hopgate.v1.Error
-	(*SourceStatus)(nil),                 // 48: hopgate.v1.SourceStatus
-	(*timestamppb.Timestamp)(nil),        // 49: google.protobuf.Timestamp
-	(*Header)(nil),                       // 50: hopgate.v1.Header
-	(*Attempt)(nil),                      // 51: hopgate.v1.Attempt
-	(*Hop)(nil),                          // 52: hopgate.v1.Hop
-	(*Refusal)(nil),                      // 53: hopgate.v1.Refusal
-	(*InboxEntry)(nil),                   // 54: hopgate.v1.InboxEntry
-	(*Totals)(nil),                       // 55: hopgate.v1.Totals
-	(*OutboundLink)(nil),                 // 56: hopgate.v1.OutboundLink
-	(*InboundLink)(nil),                  // 57: hopgate.v1.InboundLink
-	(*Stream)(nil),                       // 58: hopgate.v1.Stream
-	(*StalledChannel)(nil),               // 59: hopgate.v1.StalledChannel
-	(*ClosedChannel)(nil),                // 60: hopgate.v1.ClosedChannel
-	(*ApplicationState)(nil),             // 61: hopgate.v1.ApplicationState
-	(*DeferredStream)(nil),               // 62: hopgate.v1.DeferredStream
+	(Log)(0),                               // 0: hopgate.v1.Log
+	(*SubmitRequest)(nil),                  // 1: hopgate.v1.SubmitRequest
+	(*SubmitResponse)(nil),                 // 2: hopgate.v1.SubmitResponse
+	(*SubmitStreamRequest)(nil),            // 3: hopgate.v1.SubmitStreamRequest
+	(*SubmitStreamResponse)(nil),           // 4: hopgate.v1.SubmitStreamResponse
+	(*GetSourceStatusRequest)(nil),         // 5: hopgate.v1.GetSourceStatusRequest
+	(*GetSourceStatusResponse)(nil),        // 6: hopgate.v1.GetSourceStatusResponse
+	(*GetDestinationStatusRequest)(nil),    // 7: hopgate.v1.GetDestinationStatusRequest
+	(*GetDestinationStatusResponse)(nil),   // 8: hopgate.v1.GetDestinationStatusResponse
+	(*GetDestinationStatusesRequest)(nil),  // 9: hopgate.v1.GetDestinationStatusesRequest
+	(*GetDestinationStatusesResponse)(nil), // 10: hopgate.v1.GetDestinationStatusesResponse
+	(*FindArrivalRequest)(nil),             // 11: hopgate.v1.FindArrivalRequest
+	(*FindArrivalResponse)(nil),            // 12: hopgate.v1.FindArrivalResponse
+	(*ListArrivalsRequest)(nil),            // 13: hopgate.v1.ListArrivalsRequest
+	(*Arrival)(nil),                        // 14: hopgate.v1.Arrival
+	(*ListArrivalsResponse)(nil),           // 15: hopgate.v1.ListArrivalsResponse
+	(*ListUnsettledRequest)(nil),           // 16: hopgate.v1.ListUnsettledRequest
+	(*ListUnsettledResponse)(nil),          // 17: hopgate.v1.ListUnsettledResponse
+	(*GetKeyResultRequest)(nil),            // 18: hopgate.v1.GetKeyResultRequest
+	(*GetKeyResultResponse)(nil),           // 19: hopgate.v1.GetKeyResultResponse
+	(*Outcome)(nil),                        // 20: hopgate.v1.Outcome
+	(*ListOutcomesRequest)(nil),            // 21: hopgate.v1.ListOutcomesRequest
+	(*ListOutcomesResponse)(nil),           // 22: hopgate.v1.ListOutcomesResponse
+	(*FollowOutcomesRequest)(nil),          // 23: hopgate.v1.FollowOutcomesRequest
+	(*FollowOutcomesResponse)(nil),         // 24: hopgate.v1.FollowOutcomesResponse
+	(*FollowSequencesRequest)(nil),         // 25: hopgate.v1.FollowSequencesRequest
+	(*FollowSequencesResponse)(nil),        // 26: hopgate.v1.FollowSequencesResponse
+	(*GetProofRequest)(nil),                // 27: hopgate.v1.GetProofRequest
+	(*GetProofResponse)(nil),               // 28: hopgate.v1.GetProofResponse
+	(*CertifyHistoryRequest)(nil),          // 29: hopgate.v1.CertifyHistoryRequest
+	(*CertifyHistoryResponse)(nil),         // 30: hopgate.v1.CertifyHistoryResponse
+	(*ListRefusalsRequest)(nil),            // 31: hopgate.v1.ListRefusalsRequest
+	(*ListRefusalsResponse)(nil),           // 32: hopgate.v1.ListRefusalsResponse
+	(*QueryRequest)(nil),                   // 33: hopgate.v1.QueryRequest
+	(*QueryResponse)(nil),                  // 34: hopgate.v1.QueryResponse
+	(*FollowQueryRequest)(nil),             // 35: hopgate.v1.FollowQueryRequest
+	(*FollowQueryResponse)(nil),            // 36: hopgate.v1.FollowQueryResponse
+	(*ReadInboxRequest)(nil),               // 37: hopgate.v1.ReadInboxRequest
+	(*ReadInboxResponse)(nil),              // 38: hopgate.v1.ReadInboxResponse
+	(*FollowInboxRequest)(nil),             // 39: hopgate.v1.FollowInboxRequest
+	(*FollowInboxResponse)(nil),            // 40: hopgate.v1.FollowInboxResponse
+	(*GetLogBoundsRequest)(nil),            // 41: hopgate.v1.GetLogBoundsRequest
+	(*GetLogBoundsResponse)(nil),           // 42: hopgate.v1.GetLogBoundsResponse
+	(*FollowLogRequest)(nil),               // 43: hopgate.v1.FollowLogRequest
+	(*FollowLogResponse)(nil),              // 44: hopgate.v1.FollowLogResponse
+	(*GetOverviewRequest)(nil),             // 45: hopgate.v1.GetOverviewRequest
+	(*GetOverviewResponse)(nil),            // 46: hopgate.v1.GetOverviewResponse
+	(*ListChannelsRequest)(nil),            // 47: hopgate.v1.ListChannelsRequest
+	(*ListChannelsResponse)(nil),           // 48: hopgate.v1.ListChannelsResponse
+	(*ArchiveState)(nil),                   // 49: hopgate.v1.ArchiveState
+	(*Restore)(nil),                        // 50: hopgate.v1.Restore
+	(*SequenceRange)(nil),                  // 51: hopgate.v1.SequenceRange
+	(*ListRevisionsRequest)(nil),           // 52: hopgate.v1.ListRevisionsRequest
+	(*ListRevisionsResponse)(nil),          // 53: hopgate.v1.ListRevisionsResponse
+	(*GetReplicaStatusRequest)(nil),        // 54: hopgate.v1.GetReplicaStatusRequest
+	(*GetReplicaStatusResponse)(nil),       // 55: hopgate.v1.GetReplicaStatusResponse
+	nil,                                    // 56: hopgate.v1.GetOverviewResponse.RefusalsEntry
+	(*OperationResult)(nil),                // 57: hopgate.v1.OperationResult
+	(*Error)(nil),                          // 58: hopgate.v1.Error
+	(*SourceStatus)(nil),                   // 59: hopgate.v1.SourceStatus
+	(*timestamppb.Timestamp)(nil),          // 60: google.protobuf.Timestamp
+	(*Header)(nil),                         // 61: hopgate.v1.Header
+	(*Attempt)(nil),                        // 62: hopgate.v1.Attempt
+	(*Hop)(nil),                            // 63: hopgate.v1.Hop
+	(*Refusal)(nil),                        // 64: hopgate.v1.Refusal
+	(*InboxEntry)(nil),                     // 65: hopgate.v1.InboxEntry
+	(*Totals)(nil),                         // 66: hopgate.v1.Totals
+	(*OutboundLink)(nil),                   // 67: hopgate.v1.OutboundLink
+	(*InboundLink)(nil),                    // 68: hopgate.v1.InboundLink
+	(*Stream)(nil),                         // 69: hopgate.v1.Stream
+	(*StalledChannel)(nil),                 // 70: hopgate.v1.StalledChannel
+	(*ClosedChannel)(nil),                  // 71: hopgate.v1.ClosedChannel
+	(*ApplicationState)(nil),               // 72: hopgate.v1.ApplicationState
+	(*DeferredStream)(nil),                 // 73: hopgate.v1.DeferredStream
 }
 var file_hopgate_v1_ledger_proto_depIdxs = []int32{
-	46, // 0: hopgate.v1.SubmitResponse.results:type_name -> hopgate.v1.OperationResult
-	47, // 1: hopgate.v1.SubmitStreamResponse.error:type_name -> hopgate.v1.Error
-	48, // 2: hopgate.v1.GetSourceStatusResponse.status:type_name -> hopgate.v1.SourceStatus
-	49, // 3: hopgate.v1.GetDestinationStatusResponse.time:type_name -> google.protobuf.Timestamp
-	50, // 4: hopgate.v1.GetDestinationStatusResponse.header:type_name -> hopgate.v1.Header
-	51, // 5: hopgate.v1.GetDestinationStatusResponse.attempt:type_name -> hopgate.v1.Attempt
-	52, // 6: hopgate.v1.GetDestinationStatusResponse.hops:type_name -> hopgate.v1.Hop
-	49, // 7: hopgate.v1.FindArrivalResponse.time:type_name -> google.protobuf.Timestamp
-	49, // 8: hopgate.v1.FindArrivalResponse.window_end:type_name -> google.protobuf.Timestamp
-	53, // 9: hopgate.v1.FindArrivalResponse.refusals:type_name -> hopgate.v1.Refusal
-	49, // 10: hopgate.v1.Arrival.time:type_name -> google.protobuf.Timestamp
-	12, // 11: hopgate.v1.ListArrivalsResponse.arrivals:type_name -> hopgate.v1.Arrival
-	49, // 12: hopgate.v1.ListArrivalsResponse.window_end:type_name -> google.protobuf.Timestamp
-	48, // 13: hopgate.v1.ListUnsettledResponse.messages:type_name -> hopgate.v1.SourceStatus
-	53, // 14: hopgate.v1.ListRefusalsResponse.refusals:type_name -> hopgate.v1.Refusal
-	54, // 15: hopgate.v1.ReadInboxResponse.entries:type_name -> hopgate.v1.InboxEntry
-	54, // 16: hopgate.v1.FollowInboxResponse.entries:type_name -> hopgate.v1.InboxEntry
-	0,  // 17: hopgate.v1.GetLogBoundsRequest.log:type_name -> hopgate.v1.Log
-	0,  // 18: hopgate.v1.FollowLogRequest.log:type_name -> hopgate.v1.Log
-	49, // 19: hopgate.v1.GetOverviewResponse.time:type_name -> google.protobuf.Timestamp
-	55, // 20: hopgate.v1.GetOverviewResponse.totals:type_name -> hopgate.v1.Totals
-	45, // 21: hopgate.v1.GetOverviewResponse.refusals:type_name -> hopgate.v1.GetOverviewResponse.RefusalsEntry
-	56, // 22: hopgate.v1.GetOverviewResponse.outbound:type_name -> hopgate.v1.OutboundLink
-	57, // 23: hopgate.v1.GetOverviewResponse.inbound:type_name -> hopgate.v1.InboundLink
-	58, // 24: hopgate.v1.GetOverviewResponse.streams:type_name -> hopgate.v1.Stream
-	59, // 25: hopgate.v1.GetOverviewResponse.stalled_channels:type_name -> hopgate.v1.StalledChannel
-	60, // 26: hopgate.v1.GetOverviewResponse.closed_channels:type_name -> hopgate.v1.ClosedChannel
-	61, // 27: hopgate.v1.GetOverviewResponse.applications:type_name -> hopgate.v1.ApplicationState
-	62, // 28: hopgate.v1.GetOverviewResponse.deferred_streams:type_name -> hopgate.v1.DeferredStream
-	47, // 29: hopgate.v1.GetOverviewResponse.rollback:type_name -> hopgate.v1.Error
-	39, // 30: hopgate.v1.GetOverviewResponse.restore:type_name -> hopgate.v1.Restore
-	38, // 31: hopgate.v1.GetOverviewResponse.archive:type_name -> hopgate.v1.ArchiveState
-	59, // 32: hopgate.v1.ListChannelsResponse.stalled_channels:type_name -> hopgate.v1.StalledChannel
-	60, // 33: hopgate.v1.ListChannelsResponse.closed_channels:type_name -> hopgate.v1.ClosedChannel
-	49, // 34: hopgate.v1.ArchiveState.oldest_time:type_name -> google.protobuf.Timestamp
-	49, // 35: hopgate.v1.Restore.time:type_name -> google.protobuf.Timestamp
-	40, // 36: hopgate.v1.Restore.unknown_ranges:type_name -> hopgate.v1.SequenceRange
-	1,  // 37: hopgate.v1.LedgerService.Submit:input_type -> hopgate.v1.SubmitRequest
-	3,  // 38: hopgate.v1.LedgerService.SubmitStream:input_type -> hopgate.v1.SubmitStreamRequest
-	5,  // 39: hopgate.v1.LedgerService.GetSourceStatus:input_type -> hopgate.v1.GetSourceStatusRequest
-	7,  // 40: hopgate.v1.LedgerService.GetDestinationStatus:input_type -> hopgate.v1.GetDestinationStatusRequest
-	9,  // 41: hopgate.v1.LedgerService.FindArrival:input_type -> hopgate.v1.FindArrivalRequest
-	11, // 42: hopgate.v1.LedgerService.ListArrivals:input_type -> hopgate.v1.ListArrivalsRequest
-	14, // 43: hopgate.v1.LedgerService.ListUnsettled:input_type -> hopgate.v1.ListUnsettledRequest
-	16, // 44: hopgate.v1.LedgerService.GetProof:input_type -> hopgate.v1.GetProofRequest
-	18, // 45: hopgate.v1.LedgerService.CertifyHistory:input_type -> hopgate.v1.CertifyHistoryRequest
-	20, // 46: hopgate.v1.LedgerService.ListRefusals:input_type -> hopgate.v1.ListRefusalsRequest
-	22, // 47: hopgate.v1.LedgerService.Query:input_type -> hopgate.v1.QueryRequest
-	24, // 48: hopgate.v1.LedgerService.FollowQuery:input_type -> hopgate.v1.FollowQueryRequest
-	26, // 49: hopgate.v1.LedgerService.ReadInbox:input_type -> hopgate.v1.ReadInboxRequest
-	28, // 50: hopgate.v1.LedgerService.FollowInbox:input_type -> hopgate.v1.FollowInboxRequest
-	30, // 51: hopgate.v1.LedgerService.GetLogBounds:input_type -> hopgate.v1.GetLogBoundsRequest
-	32, // 52: hopgate.v1.LedgerService.FollowLog:input_type -> hopgate.v1.FollowLogRequest
-	34, // 53: hopgate.v1.LedgerService.GetOverview:input_type -> hopgate.v1.GetOverviewRequest
-	36, // 54: hopgate.v1.LedgerService.ListChannels:input_type -> hopgate.v1.ListChannelsRequest
-	41, // 55: hopgate.v1.LedgerService.ListRevisions:input_type -> hopgate.v1.ListRevisionsRequest
-	43, // 56: hopgate.v1.LedgerService.GetReplicaStatus:input_type -> hopgate.v1.GetReplicaStatusRequest
-	2,  // 57: hopgate.v1.LedgerService.Submit:output_type -> hopgate.v1.SubmitResponse
-	4,  // 58: hopgate.v1.LedgerService.SubmitStream:output_type -> hopgate.v1.SubmitStreamResponse
-	6,  // 59: hopgate.v1.LedgerService.GetSourceStatus:output_type -> hopgate.v1.GetSourceStatusResponse
-	8,  // 60: hopgate.v1.LedgerService.GetDestinationStatus:output_type -> hopgate.v1.GetDestinationStatusResponse
-	10, // 61: hopgate.v1.LedgerService.FindArrival:output_type -> hopgate.v1.FindArrivalResponse
-	13, // 62: hopgate.v1.LedgerService.ListArrivals:output_type -> hopgate.v1.ListArrivalsResponse
-	15, // 63: hopgate.v1.LedgerService.ListUnsettled:output_type -> hopgate.v1.ListUnsettledResponse
-	17, // 64: hopgate.v1.LedgerService.GetProof:output_type -> hopgate.v1.GetProofResponse
-	19, // 65: hopgate.v1.LedgerService.CertifyHistory:output_type -> hopgate.v1.CertifyHistoryResponse
-	21, // 66: hopgate.v1.LedgerService.ListRefusals:output_type -> hopgate.v1.ListRefusalsResponse
-	23, // 67: hopgate.v1.LedgerService.Query:output_type -> hopgate.v1.QueryResponse
-	25, // 68: hopgate.v1.LedgerService.FollowQuery:output_type -> hopgate.v1.FollowQueryResponse
-	27, // 69: hopgate.v1.LedgerService.ReadInbox:output_type -> hopgate.v1.ReadInboxResponse
-	29, // 70: hopgate.v1.LedgerService.FollowInbox:output_type -> hopgate.v1.FollowInboxResponse
-	31, // 71: hopgate.v1.LedgerService.GetLogBounds:output_type -> hopgate.v1.GetLogBoundsResponse
-	33, // 72: hopgate.v1.LedgerService.FollowLog:output_type -> hopgate.v1.FollowLogResponse
-	35, // 73: hopgate.v1.LedgerService.GetOverview:output_type -> hopgate.v1.GetOverviewResponse
-	37, // 74: hopgate.v1.LedgerService.ListChannels:output_type -> hopgate.v1.ListChannelsResponse
-	42, // 75: hopgate.v1.LedgerService.ListRevisions:output_type -> hopgate.v1.ListRevisionsResponse
-	44, // 76: hopgate.v1.LedgerService.GetReplicaStatus:output_type -> hopgate.v1.GetReplicaStatusResponse
-	57, // [57:77] is the sub-list for method output_type
-	37, // [37:57] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	57, // 0: hopgate.v1.SubmitResponse.results:type_name -> hopgate.v1.OperationResult
+	58, // 1: hopgate.v1.SubmitStreamResponse.error:type_name -> hopgate.v1.Error
+	59, // 2: hopgate.v1.GetSourceStatusResponse.status:type_name -> hopgate.v1.SourceStatus
+	60, // 3: hopgate.v1.GetDestinationStatusResponse.time:type_name -> google.protobuf.Timestamp
+	61, // 4: hopgate.v1.GetDestinationStatusResponse.header:type_name -> hopgate.v1.Header
+	62, // 5: hopgate.v1.GetDestinationStatusResponse.attempt:type_name -> hopgate.v1.Attempt
+	63, // 6: hopgate.v1.GetDestinationStatusResponse.hops:type_name -> hopgate.v1.Hop
+	7,  // 7: hopgate.v1.GetDestinationStatusesRequest.requests:type_name -> hopgate.v1.GetDestinationStatusRequest
+	8,  // 8: hopgate.v1.GetDestinationStatusesResponse.statuses:type_name -> hopgate.v1.GetDestinationStatusResponse
+	60, // 9: hopgate.v1.FindArrivalResponse.time:type_name -> google.protobuf.Timestamp
+	60, // 10: hopgate.v1.FindArrivalResponse.window_end:type_name -> google.protobuf.Timestamp
+	64, // 11: hopgate.v1.FindArrivalResponse.refusals:type_name -> hopgate.v1.Refusal
+	60, // 12: hopgate.v1.Arrival.time:type_name -> google.protobuf.Timestamp
+	14, // 13: hopgate.v1.ListArrivalsResponse.arrivals:type_name -> hopgate.v1.Arrival
+	60, // 14: hopgate.v1.ListArrivalsResponse.window_end:type_name -> google.protobuf.Timestamp
+	59, // 15: hopgate.v1.ListUnsettledResponse.messages:type_name -> hopgate.v1.SourceStatus
+	57, // 16: hopgate.v1.GetKeyResultResponse.results:type_name -> hopgate.v1.OperationResult
+	60, // 17: hopgate.v1.Outcome.time:type_name -> google.protobuf.Timestamp
+	20, // 18: hopgate.v1.ListOutcomesResponse.outcomes:type_name -> hopgate.v1.Outcome
+	20, // 19: hopgate.v1.FollowOutcomesResponse.outcomes:type_name -> hopgate.v1.Outcome
+	64, // 20: hopgate.v1.ListRefusalsResponse.refusals:type_name -> hopgate.v1.Refusal
+	65, // 21: hopgate.v1.ReadInboxResponse.entries:type_name -> hopgate.v1.InboxEntry
+	65, // 22: hopgate.v1.FollowInboxResponse.entries:type_name -> hopgate.v1.InboxEntry
+	0,  // 23: hopgate.v1.GetLogBoundsRequest.log:type_name -> hopgate.v1.Log
+	0,  // 24: hopgate.v1.FollowLogRequest.log:type_name -> hopgate.v1.Log
+	60, // 25: hopgate.v1.GetOverviewResponse.time:type_name -> google.protobuf.Timestamp
+	66, // 26: hopgate.v1.GetOverviewResponse.totals:type_name -> hopgate.v1.Totals
+	56, // 27: hopgate.v1.GetOverviewResponse.refusals:type_name -> hopgate.v1.GetOverviewResponse.RefusalsEntry
+	67, // 28: hopgate.v1.GetOverviewResponse.outbound:type_name -> hopgate.v1.OutboundLink
+	68, // 29: hopgate.v1.GetOverviewResponse.inbound:type_name -> hopgate.v1.InboundLink
+	69, // 30: hopgate.v1.GetOverviewResponse.streams:type_name -> hopgate.v1.Stream
+	70, // 31: hopgate.v1.GetOverviewResponse.stalled_channels:type_name -> hopgate.v1.StalledChannel
+	71, // 32: hopgate.v1.GetOverviewResponse.closed_channels:type_name -> hopgate.v1.ClosedChannel
+	72, // 33: hopgate.v1.GetOverviewResponse.applications:type_name -> hopgate.v1.ApplicationState
+	73, // 34: hopgate.v1.GetOverviewResponse.deferred_streams:type_name -> hopgate.v1.DeferredStream
+	58, // 35: hopgate.v1.GetOverviewResponse.rollback:type_name -> hopgate.v1.Error
+	50, // 36: hopgate.v1.GetOverviewResponse.restore:type_name -> hopgate.v1.Restore
+	49, // 37: hopgate.v1.GetOverviewResponse.archive:type_name -> hopgate.v1.ArchiveState
+	70, // 38: hopgate.v1.ListChannelsResponse.stalled_channels:type_name -> hopgate.v1.StalledChannel
+	71, // 39: hopgate.v1.ListChannelsResponse.closed_channels:type_name -> hopgate.v1.ClosedChannel
+	60, // 40: hopgate.v1.ArchiveState.oldest_time:type_name -> google.protobuf.Timestamp
+	60, // 41: hopgate.v1.Restore.time:type_name -> google.protobuf.Timestamp
+	51, // 42: hopgate.v1.Restore.unknown_ranges:type_name -> hopgate.v1.SequenceRange
+	1,  // 43: hopgate.v1.LedgerService.Submit:input_type -> hopgate.v1.SubmitRequest
+	3,  // 44: hopgate.v1.LedgerService.SubmitStream:input_type -> hopgate.v1.SubmitStreamRequest
+	5,  // 45: hopgate.v1.LedgerService.GetSourceStatus:input_type -> hopgate.v1.GetSourceStatusRequest
+	7,  // 46: hopgate.v1.LedgerService.GetDestinationStatus:input_type -> hopgate.v1.GetDestinationStatusRequest
+	9,  // 47: hopgate.v1.LedgerService.GetDestinationStatuses:input_type -> hopgate.v1.GetDestinationStatusesRequest
+	11, // 48: hopgate.v1.LedgerService.FindArrival:input_type -> hopgate.v1.FindArrivalRequest
+	13, // 49: hopgate.v1.LedgerService.ListArrivals:input_type -> hopgate.v1.ListArrivalsRequest
+	16, // 50: hopgate.v1.LedgerService.ListUnsettled:input_type -> hopgate.v1.ListUnsettledRequest
+	18, // 51: hopgate.v1.LedgerService.GetKeyResult:input_type -> hopgate.v1.GetKeyResultRequest
+	21, // 52: hopgate.v1.LedgerService.ListOutcomes:input_type -> hopgate.v1.ListOutcomesRequest
+	23, // 53: hopgate.v1.LedgerService.FollowOutcomes:input_type -> hopgate.v1.FollowOutcomesRequest
+	25, // 54: hopgate.v1.LedgerService.FollowSequences:input_type -> hopgate.v1.FollowSequencesRequest
+	27, // 55: hopgate.v1.LedgerService.GetProof:input_type -> hopgate.v1.GetProofRequest
+	29, // 56: hopgate.v1.LedgerService.CertifyHistory:input_type -> hopgate.v1.CertifyHistoryRequest
+	31, // 57: hopgate.v1.LedgerService.ListRefusals:input_type -> hopgate.v1.ListRefusalsRequest
+	33, // 58: hopgate.v1.LedgerService.Query:input_type -> hopgate.v1.QueryRequest
+	35, // 59: hopgate.v1.LedgerService.FollowQuery:input_type -> hopgate.v1.FollowQueryRequest
+	37, // 60: hopgate.v1.LedgerService.ReadInbox:input_type -> hopgate.v1.ReadInboxRequest
+	39, // 61: hopgate.v1.LedgerService.FollowInbox:input_type -> hopgate.v1.FollowInboxRequest
+	41, // 62: hopgate.v1.LedgerService.GetLogBounds:input_type -> hopgate.v1.GetLogBoundsRequest
+	43, // 63: hopgate.v1.LedgerService.FollowLog:input_type -> hopgate.v1.FollowLogRequest
+	45, // 64: hopgate.v1.LedgerService.GetOverview:input_type -> hopgate.v1.GetOverviewRequest
+	47, // 65: hopgate.v1.LedgerService.ListChannels:input_type -> hopgate.v1.ListChannelsRequest
+	52, // 66: hopgate.v1.LedgerService.ListRevisions:input_type -> hopgate.v1.ListRevisionsRequest
+	54, // 67: hopgate.v1.LedgerService.GetReplicaStatus:input_type -> hopgate.v1.GetReplicaStatusRequest
+	2,  // 68: hopgate.v1.LedgerService.Submit:output_type -> hopgate.v1.SubmitResponse
+	4,  // 69: hopgate.v1.LedgerService.SubmitStream:output_type -> hopgate.v1.SubmitStreamResponse
+	6,  // 70: hopgate.v1.LedgerService.GetSourceStatus:output_type -> hopgate.v1.GetSourceStatusResponse
+	8,  // 71: hopgate.v1.LedgerService.GetDestinationStatus:output_type -> hopgate.v1.GetDestinationStatusResponse
+	10, // 72: hopgate.v1.LedgerService.GetDestinationStatuses:output_type -> hopgate.v1.GetDestinationStatusesResponse
+	12, // 73: hopgate.v1.LedgerService.FindArrival:output_type -> hopgate.v1.FindArrivalResponse
+	15, // 74: hopgate.v1.LedgerService.ListArrivals:output_type -> hopgate.v1.ListArrivalsResponse
+	17, // 75: hopgate.v1.LedgerService.ListUnsettled:output_type -> hopgate.v1.ListUnsettledResponse
+	19, // 76: hopgate.v1.LedgerService.GetKeyResult:output_type -> hopgate.v1.GetKeyResultResponse
+	22, // 77: hopgate.v1.LedgerService.ListOutcomes:output_type -> hopgate.v1.ListOutcomesResponse
+	24, // 78: hopgate.v1.LedgerService.FollowOutcomes:output_type -> hopgate.v1.FollowOutcomesResponse
+	26, // 79: hopgate.v1.LedgerService.FollowSequences:output_type -> hopgate.v1.FollowSequencesResponse
+	28, // 80: hopgate.v1.LedgerService.GetProof:output_type -> hopgate.v1.GetProofResponse
+	30, // 81: hopgate.v1.LedgerService.CertifyHistory:output_type -> hopgate.v1.CertifyHistoryResponse
+	32, // 82: hopgate.v1.LedgerService.ListRefusals:output_type -> hopgate.v1.ListRefusalsResponse
+	34, // 83: hopgate.v1.LedgerService.Query:output_type -> hopgate.v1.QueryResponse
+	36, // 84: hopgate.v1.LedgerService.FollowQuery:output_type -> hopgate.v1.FollowQueryResponse
+	38, // 85: hopgate.v1.LedgerService.ReadInbox:output_type -> hopgate.v1.ReadInboxResponse
+	40, // 86: hopgate.v1.LedgerService.FollowInbox:output_type -> hopgate.v1.FollowInboxResponse
+	42, // 87: hopgate.v1.LedgerService.GetLogBounds:output_type -> hopgate.v1.GetLogBoundsResponse
+	44, // 88: hopgate.v1.LedgerService.FollowLog:output_type -> hopgate.v1.FollowLogResponse
+	46, // 89: hopgate.v1.LedgerService.GetOverview:output_type -> hopgate.v1.GetOverviewResponse
+	48, // 90: hopgate.v1.LedgerService.ListChannels:output_type -> hopgate.v1.ListChannelsResponse
+	53, // 91: hopgate.v1.LedgerService.ListRevisions:output_type -> hopgate.v1.ListRevisionsResponse
+	55, // 92: hopgate.v1.LedgerService.GetReplicaStatus:output_type -> hopgate.v1.GetReplicaStatusResponse
+	68, // [68:93] is the sub-list for method output_type
+	43, // [43:68] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_hopgate_v1_ledger_proto_init() }
@@ -3210,14 +3951,14 @@ func file_hopgate_v1_ledger_proto_init() {
 		return
 	}
 	file_hopgate_v1_types_proto_init()
-	file_hopgate_v1_ledger_proto_msgTypes[24].OneofWrappers = []any{}
+	file_hopgate_v1_ledger_proto_msgTypes[35].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hopgate_v1_ledger_proto_rawDesc), len(file_hopgate_v1_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   45,
+			NumMessages:   56,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

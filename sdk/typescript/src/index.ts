@@ -3,7 +3,7 @@ export { Client, type ClientOptions, type WriteOptions } from "./client/client.j
 export type { MessageOptions } from "./client/digests.js";
 export { loadRegistry } from "./client/directory.js";
 export { UnknownFateError } from "./client/failover.js";
-export type { CallResult, InboxEntry, Outcome, Pending } from "./client/responses.js";
+export type { CallResult, InboxEntry, Outcome, OutcomePage, Pending, SettledOutcome } from "./client/responses.js";
 export type { Message, Policy, Reconciliation } from "./client/transaction.js";
 export type { Channel } from "./client/unknown-fates.js";
 export * from "./verifier/index.js";

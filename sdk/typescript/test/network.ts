@@ -266,7 +266,7 @@ test("input that would be changed or ignored is refused by name", OPTIONS, async
     ["payload", () => client.send("alpha", { ...message, payload: "\ud83d" })],
     ["input", () => client.call("alpha", "lending", "\ud83d")],
     ["request", () => client.query("alpha", "lending", "\ud83d")],
-    ["idempotencyKey", () => client.send("alpha", { ...message, idempotencyKey: "key" } as never)],
+    ["idempotency_key", () => client.send("alpha", { ...message, idempotency_key: "key" } as never)],
     ["idempotency_key", () => client.send("alpha", message, { idempotency_key: "key" } as never)],
     ["max_hops", () => client.send("alpha", { ...message, policy: { max_hops: 1 } as never })],
     ["ordered", () => client.send("alpha", { ...message, ordered: "false" as never })],

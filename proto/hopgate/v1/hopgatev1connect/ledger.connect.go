@@ -44,6 +44,9 @@ const (
 	// LedgerServiceGetDestinationStatusProcedure is the fully-qualified name of the LedgerService's
 	// GetDestinationStatus RPC.
 	LedgerServiceGetDestinationStatusProcedure = "/hopgate.v1.LedgerService/GetDestinationStatus"
+	// LedgerServiceGetDestinationStatusesProcedure is the fully-qualified name of the LedgerService's
+	// GetDestinationStatuses RPC.
+	LedgerServiceGetDestinationStatusesProcedure = "/hopgate.v1.LedgerService/GetDestinationStatuses"
 	// LedgerServiceFindArrivalProcedure is the fully-qualified name of the LedgerService's FindArrival
 	// RPC.
 	LedgerServiceFindArrivalProcedure = "/hopgate.v1.LedgerService/FindArrival"
@@ -53,6 +56,18 @@ const (
 	// LedgerServiceListUnsettledProcedure is the fully-qualified name of the LedgerService's
 	// ListUnsettled RPC.
 	LedgerServiceListUnsettledProcedure = "/hopgate.v1.LedgerService/ListUnsettled"
+	// LedgerServiceGetKeyResultProcedure is the fully-qualified name of the LedgerService's
+	// GetKeyResult RPC.
+	LedgerServiceGetKeyResultProcedure = "/hopgate.v1.LedgerService/GetKeyResult"
+	// LedgerServiceListOutcomesProcedure is the fully-qualified name of the LedgerService's
+	// ListOutcomes RPC.
+	LedgerServiceListOutcomesProcedure = "/hopgate.v1.LedgerService/ListOutcomes"
+	// LedgerServiceFollowOutcomesProcedure is the fully-qualified name of the LedgerService's
+	// FollowOutcomes RPC.
+	LedgerServiceFollowOutcomesProcedure = "/hopgate.v1.LedgerService/FollowOutcomes"
+	// LedgerServiceFollowSequencesProcedure is the fully-qualified name of the LedgerService's
+	// FollowSequences RPC.
+	LedgerServiceFollowSequencesProcedure = "/hopgate.v1.LedgerService/FollowSequences"
 	// LedgerServiceGetProofProcedure is the fully-qualified name of the LedgerService's GetProof RPC.
 	LedgerServiceGetProofProcedure = "/hopgate.v1.LedgerService/GetProof"
 	// LedgerServiceCertifyHistoryProcedure is the fully-qualified name of the LedgerService's
@@ -101,6 +116,8 @@ type LedgerServiceClient interface {
 	GetSourceStatus(context.Context, *connect.Request[v1.GetSourceStatusRequest]) (*connect.Response[v1.GetSourceStatusResponse], error)
 	// GetDestinationStatus returns what a message's destination knows of it.
 	GetDestinationStatus(context.Context, *connect.Request[v1.GetDestinationStatusRequest]) (*connect.Response[v1.GetDestinationStatusResponse], error)
+	// GetDestinationStatuses is GetDestinationStatus for several messages.
+	GetDestinationStatuses(context.Context, *connect.Request[v1.GetDestinationStatusesRequest]) (*connect.Response[v1.GetDestinationStatusesResponse], error)
 	// FindArrival says whether the ledger has accepted what a neighbour put on a link at a height.
 	FindArrival(context.Context, *connect.Request[v1.FindArrivalRequest]) (*connect.Response[v1.FindArrivalResponse], error)
 	// ListArrivals returns the newest batches that the ledger has accepted on a link. It needs no
@@ -108,6 +125,14 @@ type LedgerServiceClient interface {
 	ListArrivals(context.Context, *connect.Request[v1.ListArrivalsRequest]) (*connect.Response[v1.ListArrivalsResponse], error)
 	// ListUnsettled lists the ledger's unsettled messages, oldest first.
 	ListUnsettled(context.Context, *connect.Request[v1.ListUnsettledRequest]) (*connect.Response[v1.ListUnsettledResponse], error)
+	// GetKeyResult returns the stored results of the write with an idempotency key. It writes nothing.
+	GetKeyResult(context.Context, *connect.Request[v1.GetKeyResultRequest]) (*connect.Response[v1.GetKeyResultResponse], error)
+	// ListOutcomes returns a page of the outcomes that the ledger has settled as a source. It needs rules version 4.
+	ListOutcomes(context.Context, *connect.Request[v1.ListOutcomesRequest]) (*connect.Response[v1.ListOutcomesResponse], error)
+	// FollowOutcomes sends the pages of ListOutcomes as they become final.
+	FollowOutcomes(context.Context, *connect.Request[v1.FollowOutcomesRequest]) (*connect.ServerStreamForClient[v1.FollowOutcomesResponse], error)
+	// FollowSequences sends the sequences of a stream that have a verdict at this ledger: first all, then the new ones.
+	FollowSequences(context.Context, *connect.Request[v1.FollowSequencesRequest]) (*connect.ServerStreamForClient[v1.FollowSequencesResponse], error)
 	// GetProof returns the proof of a message that this ledger decided. After the code pruned, the
 	// message's source certifies the verdict with which it settled.
 	GetProof(context.Context, *connect.Request[v1.GetProofRequest]) (*connect.Response[v1.GetProofResponse], error)
@@ -172,6 +197,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("GetDestinationStatus")),
 			connect.WithClientOptions(opts...),
 		),
+		getDestinationStatuses: connect.NewClient[v1.GetDestinationStatusesRequest, v1.GetDestinationStatusesResponse](
+			httpClient,
+			baseURL+LedgerServiceGetDestinationStatusesProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetDestinationStatuses")),
+			connect.WithClientOptions(opts...),
+		),
 		findArrival: connect.NewClient[v1.FindArrivalRequest, v1.FindArrivalResponse](
 			httpClient,
 			baseURL+LedgerServiceFindArrivalProcedure,
@@ -188,6 +219,30 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+LedgerServiceListUnsettledProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("ListUnsettled")),
+			connect.WithClientOptions(opts...),
+		),
+		getKeyResult: connect.NewClient[v1.GetKeyResultRequest, v1.GetKeyResultResponse](
+			httpClient,
+			baseURL+LedgerServiceGetKeyResultProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetKeyResult")),
+			connect.WithClientOptions(opts...),
+		),
+		listOutcomes: connect.NewClient[v1.ListOutcomesRequest, v1.ListOutcomesResponse](
+			httpClient,
+			baseURL+LedgerServiceListOutcomesProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("ListOutcomes")),
+			connect.WithClientOptions(opts...),
+		),
+		followOutcomes: connect.NewClient[v1.FollowOutcomesRequest, v1.FollowOutcomesResponse](
+			httpClient,
+			baseURL+LedgerServiceFollowOutcomesProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("FollowOutcomes")),
+			connect.WithClientOptions(opts...),
+		),
+		followSequences: connect.NewClient[v1.FollowSequencesRequest, v1.FollowSequencesResponse](
+			httpClient,
+			baseURL+LedgerServiceFollowSequencesProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("FollowSequences")),
 			connect.WithClientOptions(opts...),
 		),
 		getProof: connect.NewClient[v1.GetProofRequest, v1.GetProofResponse](
@@ -273,26 +328,31 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 
 // ledgerServiceClient implements LedgerServiceClient.
 type ledgerServiceClient struct {
-	submit               *connect.Client[v1.SubmitRequest, v1.SubmitResponse]
-	submitStream         *connect.Client[v1.SubmitStreamRequest, v1.SubmitStreamResponse]
-	getSourceStatus      *connect.Client[v1.GetSourceStatusRequest, v1.GetSourceStatusResponse]
-	getDestinationStatus *connect.Client[v1.GetDestinationStatusRequest, v1.GetDestinationStatusResponse]
-	findArrival          *connect.Client[v1.FindArrivalRequest, v1.FindArrivalResponse]
-	listArrivals         *connect.Client[v1.ListArrivalsRequest, v1.ListArrivalsResponse]
-	listUnsettled        *connect.Client[v1.ListUnsettledRequest, v1.ListUnsettledResponse]
-	getProof             *connect.Client[v1.GetProofRequest, v1.GetProofResponse]
-	certifyHistory       *connect.Client[v1.CertifyHistoryRequest, v1.CertifyHistoryResponse]
-	listRefusals         *connect.Client[v1.ListRefusalsRequest, v1.ListRefusalsResponse]
-	query                *connect.Client[v1.QueryRequest, v1.QueryResponse]
-	followQuery          *connect.Client[v1.FollowQueryRequest, v1.FollowQueryResponse]
-	readInbox            *connect.Client[v1.ReadInboxRequest, v1.ReadInboxResponse]
-	followInbox          *connect.Client[v1.FollowInboxRequest, v1.FollowInboxResponse]
-	getLogBounds         *connect.Client[v1.GetLogBoundsRequest, v1.GetLogBoundsResponse]
-	followLog            *connect.Client[v1.FollowLogRequest, v1.FollowLogResponse]
-	getOverview          *connect.Client[v1.GetOverviewRequest, v1.GetOverviewResponse]
-	listChannels         *connect.Client[v1.ListChannelsRequest, v1.ListChannelsResponse]
-	listRevisions        *connect.Client[v1.ListRevisionsRequest, v1.ListRevisionsResponse]
-	getReplicaStatus     *connect.Client[v1.GetReplicaStatusRequest, v1.GetReplicaStatusResponse]
+	submit                 *connect.Client[v1.SubmitRequest, v1.SubmitResponse]
+	submitStream           *connect.Client[v1.SubmitStreamRequest, v1.SubmitStreamResponse]
+	getSourceStatus        *connect.Client[v1.GetSourceStatusRequest, v1.GetSourceStatusResponse]
+	getDestinationStatus   *connect.Client[v1.GetDestinationStatusRequest, v1.GetDestinationStatusResponse]
+	getDestinationStatuses *connect.Client[v1.GetDestinationStatusesRequest, v1.GetDestinationStatusesResponse]
+	findArrival            *connect.Client[v1.FindArrivalRequest, v1.FindArrivalResponse]
+	listArrivals           *connect.Client[v1.ListArrivalsRequest, v1.ListArrivalsResponse]
+	listUnsettled          *connect.Client[v1.ListUnsettledRequest, v1.ListUnsettledResponse]
+	getKeyResult           *connect.Client[v1.GetKeyResultRequest, v1.GetKeyResultResponse]
+	listOutcomes           *connect.Client[v1.ListOutcomesRequest, v1.ListOutcomesResponse]
+	followOutcomes         *connect.Client[v1.FollowOutcomesRequest, v1.FollowOutcomesResponse]
+	followSequences        *connect.Client[v1.FollowSequencesRequest, v1.FollowSequencesResponse]
+	getProof               *connect.Client[v1.GetProofRequest, v1.GetProofResponse]
+	certifyHistory         *connect.Client[v1.CertifyHistoryRequest, v1.CertifyHistoryResponse]
+	listRefusals           *connect.Client[v1.ListRefusalsRequest, v1.ListRefusalsResponse]
+	query                  *connect.Client[v1.QueryRequest, v1.QueryResponse]
+	followQuery            *connect.Client[v1.FollowQueryRequest, v1.FollowQueryResponse]
+	readInbox              *connect.Client[v1.ReadInboxRequest, v1.ReadInboxResponse]
+	followInbox            *connect.Client[v1.FollowInboxRequest, v1.FollowInboxResponse]
+	getLogBounds           *connect.Client[v1.GetLogBoundsRequest, v1.GetLogBoundsResponse]
+	followLog              *connect.Client[v1.FollowLogRequest, v1.FollowLogResponse]
+	getOverview            *connect.Client[v1.GetOverviewRequest, v1.GetOverviewResponse]
+	listChannels           *connect.Client[v1.ListChannelsRequest, v1.ListChannelsResponse]
+	listRevisions          *connect.Client[v1.ListRevisionsRequest, v1.ListRevisionsResponse]
+	getReplicaStatus       *connect.Client[v1.GetReplicaStatusRequest, v1.GetReplicaStatusResponse]
 }
 
 // Submit calls hopgate.v1.LedgerService.Submit.
@@ -315,6 +375,11 @@ func (c *ledgerServiceClient) GetDestinationStatus(ctx context.Context, req *con
 	return c.getDestinationStatus.CallUnary(ctx, req)
 }
 
+// GetDestinationStatuses calls hopgate.v1.LedgerService.GetDestinationStatuses.
+func (c *ledgerServiceClient) GetDestinationStatuses(ctx context.Context, req *connect.Request[v1.GetDestinationStatusesRequest]) (*connect.Response[v1.GetDestinationStatusesResponse], error) {
+	return c.getDestinationStatuses.CallUnary(ctx, req)
+}
+
 // FindArrival calls hopgate.v1.LedgerService.FindArrival.
 func (c *ledgerServiceClient) FindArrival(ctx context.Context, req *connect.Request[v1.FindArrivalRequest]) (*connect.Response[v1.FindArrivalResponse], error) {
 	return c.findArrival.CallUnary(ctx, req)
@@ -328,6 +393,26 @@ func (c *ledgerServiceClient) ListArrivals(ctx context.Context, req *connect.Req
 // ListUnsettled calls hopgate.v1.LedgerService.ListUnsettled.
 func (c *ledgerServiceClient) ListUnsettled(ctx context.Context, req *connect.Request[v1.ListUnsettledRequest]) (*connect.Response[v1.ListUnsettledResponse], error) {
 	return c.listUnsettled.CallUnary(ctx, req)
+}
+
+// GetKeyResult calls hopgate.v1.LedgerService.GetKeyResult.
+func (c *ledgerServiceClient) GetKeyResult(ctx context.Context, req *connect.Request[v1.GetKeyResultRequest]) (*connect.Response[v1.GetKeyResultResponse], error) {
+	return c.getKeyResult.CallUnary(ctx, req)
+}
+
+// ListOutcomes calls hopgate.v1.LedgerService.ListOutcomes.
+func (c *ledgerServiceClient) ListOutcomes(ctx context.Context, req *connect.Request[v1.ListOutcomesRequest]) (*connect.Response[v1.ListOutcomesResponse], error) {
+	return c.listOutcomes.CallUnary(ctx, req)
+}
+
+// FollowOutcomes calls hopgate.v1.LedgerService.FollowOutcomes.
+func (c *ledgerServiceClient) FollowOutcomes(ctx context.Context, req *connect.Request[v1.FollowOutcomesRequest]) (*connect.ServerStreamForClient[v1.FollowOutcomesResponse], error) {
+	return c.followOutcomes.CallServerStream(ctx, req)
+}
+
+// FollowSequences calls hopgate.v1.LedgerService.FollowSequences.
+func (c *ledgerServiceClient) FollowSequences(ctx context.Context, req *connect.Request[v1.FollowSequencesRequest]) (*connect.ServerStreamForClient[v1.FollowSequencesResponse], error) {
+	return c.followSequences.CallServerStream(ctx, req)
 }
 
 // GetProof calls hopgate.v1.LedgerService.GetProof.
@@ -406,6 +491,8 @@ type LedgerServiceHandler interface {
 	GetSourceStatus(context.Context, *connect.Request[v1.GetSourceStatusRequest]) (*connect.Response[v1.GetSourceStatusResponse], error)
 	// GetDestinationStatus returns what a message's destination knows of it.
 	GetDestinationStatus(context.Context, *connect.Request[v1.GetDestinationStatusRequest]) (*connect.Response[v1.GetDestinationStatusResponse], error)
+	// GetDestinationStatuses is GetDestinationStatus for several messages.
+	GetDestinationStatuses(context.Context, *connect.Request[v1.GetDestinationStatusesRequest]) (*connect.Response[v1.GetDestinationStatusesResponse], error)
 	// FindArrival says whether the ledger has accepted what a neighbour put on a link at a height.
 	FindArrival(context.Context, *connect.Request[v1.FindArrivalRequest]) (*connect.Response[v1.FindArrivalResponse], error)
 	// ListArrivals returns the newest batches that the ledger has accepted on a link. It needs no
@@ -413,6 +500,14 @@ type LedgerServiceHandler interface {
 	ListArrivals(context.Context, *connect.Request[v1.ListArrivalsRequest]) (*connect.Response[v1.ListArrivalsResponse], error)
 	// ListUnsettled lists the ledger's unsettled messages, oldest first.
 	ListUnsettled(context.Context, *connect.Request[v1.ListUnsettledRequest]) (*connect.Response[v1.ListUnsettledResponse], error)
+	// GetKeyResult returns the stored results of the write with an idempotency key. It writes nothing.
+	GetKeyResult(context.Context, *connect.Request[v1.GetKeyResultRequest]) (*connect.Response[v1.GetKeyResultResponse], error)
+	// ListOutcomes returns a page of the outcomes that the ledger has settled as a source. It needs rules version 4.
+	ListOutcomes(context.Context, *connect.Request[v1.ListOutcomesRequest]) (*connect.Response[v1.ListOutcomesResponse], error)
+	// FollowOutcomes sends the pages of ListOutcomes as they become final.
+	FollowOutcomes(context.Context, *connect.Request[v1.FollowOutcomesRequest], *connect.ServerStream[v1.FollowOutcomesResponse]) error
+	// FollowSequences sends the sequences of a stream that have a verdict at this ledger: first all, then the new ones.
+	FollowSequences(context.Context, *connect.Request[v1.FollowSequencesRequest], *connect.ServerStream[v1.FollowSequencesResponse]) error
 	// GetProof returns the proof of a message that this ledger decided. After the code pruned, the
 	// message's source certifies the verdict with which it settled.
 	GetProof(context.Context, *connect.Request[v1.GetProofRequest]) (*connect.Response[v1.GetProofResponse], error)
@@ -473,6 +568,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("GetDestinationStatus")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceGetDestinationStatusesHandler := connect.NewUnaryHandler(
+		LedgerServiceGetDestinationStatusesProcedure,
+		svc.GetDestinationStatuses,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetDestinationStatuses")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceFindArrivalHandler := connect.NewUnaryHandler(
 		LedgerServiceFindArrivalProcedure,
 		svc.FindArrival,
@@ -489,6 +590,30 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		LedgerServiceListUnsettledProcedure,
 		svc.ListUnsettled,
 		connect.WithSchema(ledgerServiceMethods.ByName("ListUnsettled")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceGetKeyResultHandler := connect.NewUnaryHandler(
+		LedgerServiceGetKeyResultProcedure,
+		svc.GetKeyResult,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetKeyResult")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceListOutcomesHandler := connect.NewUnaryHandler(
+		LedgerServiceListOutcomesProcedure,
+		svc.ListOutcomes,
+		connect.WithSchema(ledgerServiceMethods.ByName("ListOutcomes")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceFollowOutcomesHandler := connect.NewServerStreamHandler(
+		LedgerServiceFollowOutcomesProcedure,
+		svc.FollowOutcomes,
+		connect.WithSchema(ledgerServiceMethods.ByName("FollowOutcomes")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceFollowSequencesHandler := connect.NewServerStreamHandler(
+		LedgerServiceFollowSequencesProcedure,
+		svc.FollowSequences,
+		connect.WithSchema(ledgerServiceMethods.ByName("FollowSequences")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceGetProofHandler := connect.NewUnaryHandler(
@@ -579,12 +704,22 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceGetSourceStatusHandler.ServeHTTP(w, r)
 		case LedgerServiceGetDestinationStatusProcedure:
 			ledgerServiceGetDestinationStatusHandler.ServeHTTP(w, r)
+		case LedgerServiceGetDestinationStatusesProcedure:
+			ledgerServiceGetDestinationStatusesHandler.ServeHTTP(w, r)
 		case LedgerServiceFindArrivalProcedure:
 			ledgerServiceFindArrivalHandler.ServeHTTP(w, r)
 		case LedgerServiceListArrivalsProcedure:
 			ledgerServiceListArrivalsHandler.ServeHTTP(w, r)
 		case LedgerServiceListUnsettledProcedure:
 			ledgerServiceListUnsettledHandler.ServeHTTP(w, r)
+		case LedgerServiceGetKeyResultProcedure:
+			ledgerServiceGetKeyResultHandler.ServeHTTP(w, r)
+		case LedgerServiceListOutcomesProcedure:
+			ledgerServiceListOutcomesHandler.ServeHTTP(w, r)
+		case LedgerServiceFollowOutcomesProcedure:
+			ledgerServiceFollowOutcomesHandler.ServeHTTP(w, r)
+		case LedgerServiceFollowSequencesProcedure:
+			ledgerServiceFollowSequencesHandler.ServeHTTP(w, r)
 		case LedgerServiceGetProofProcedure:
 			ledgerServiceGetProofHandler.ServeHTTP(w, r)
 		case LedgerServiceCertifyHistoryProcedure:
@@ -636,6 +771,10 @@ func (UnimplementedLedgerServiceHandler) GetDestinationStatus(context.Context, *
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("hopgate.v1.LedgerService.GetDestinationStatus is not implemented"))
 }
 
+func (UnimplementedLedgerServiceHandler) GetDestinationStatuses(context.Context, *connect.Request[v1.GetDestinationStatusesRequest]) (*connect.Response[v1.GetDestinationStatusesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("hopgate.v1.LedgerService.GetDestinationStatuses is not implemented"))
+}
+
 func (UnimplementedLedgerServiceHandler) FindArrival(context.Context, *connect.Request[v1.FindArrivalRequest]) (*connect.Response[v1.FindArrivalResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("hopgate.v1.LedgerService.FindArrival is not implemented"))
 }
@@ -646,6 +785,22 @@ func (UnimplementedLedgerServiceHandler) ListArrivals(context.Context, *connect.
 
 func (UnimplementedLedgerServiceHandler) ListUnsettled(context.Context, *connect.Request[v1.ListUnsettledRequest]) (*connect.Response[v1.ListUnsettledResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("hopgate.v1.LedgerService.ListUnsettled is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetKeyResult(context.Context, *connect.Request[v1.GetKeyResultRequest]) (*connect.Response[v1.GetKeyResultResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("hopgate.v1.LedgerService.GetKeyResult is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) ListOutcomes(context.Context, *connect.Request[v1.ListOutcomesRequest]) (*connect.Response[v1.ListOutcomesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("hopgate.v1.LedgerService.ListOutcomes is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) FollowOutcomes(context.Context, *connect.Request[v1.FollowOutcomesRequest], *connect.ServerStream[v1.FollowOutcomesResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("hopgate.v1.LedgerService.FollowOutcomes is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) FollowSequences(context.Context, *connect.Request[v1.FollowSequencesRequest], *connect.ServerStream[v1.FollowSequencesResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("hopgate.v1.LedgerService.FollowSequences is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) GetProof(context.Context, *connect.Request[v1.GetProofRequest]) (*connect.Response[v1.GetProofResponse], error) {

@@ -8,11 +8,11 @@ import { Writer } from "../verifier/wire.js";
 import { CertificateFile } from "./certificate.js";
 import { Confirmation } from "./confirmation.js";
 import { checkSourceDigest, type MessageOptions, type MessageQuery, SentDigests } from "./digests.js";
-import { type Credentials, loadCredentials, loadRegistry } from "./directory.js";
+import { type Credentials, loadCredentials, loadRegistry, selectDefaultClient } from "./directory.js";
 import { Endpoint } from "./endpoint.js";
 import { isRetryable, type PollResult, ReplicaSet, type Timeouts, UnknownFateError } from "./failover.js";
 import { generateKey } from "./generated-key.js";
-import { checkKeys, convertCursor, convertToBytes, copyInput } from "./input.js";
+import { checkKeys, checkTexts, convertCursor, convertToBytes, copyInput } from "./input.js";
 import { LedgerClocks } from "./ledger-time.js";
 import { ChannelGapError } from "./ordering.js";
 import { explainPending, explainUnknownOutcome } from "./pending.js";
@@ -22,9 +22,11 @@ import {
   convertInboxEntry,
   convertOperationResult,
   convertOutcome,
+  convertOutcomePage,
   decodeBytes,
   type InboxEntry,
   type Outcome,
+  type OutcomePage,
   type Pending,
   type Responses,
 } from "./responses.js";
@@ -33,6 +35,7 @@ import { LedgerScopes, MAX_REPORT_AGE_MS } from "./scope.js";
 import {
   createProducer,
   encodeCall,
+  encodeKeyedSend,
   encodeReconcile,
   encodeSend,
   type Message,
@@ -43,9 +46,8 @@ import {
 } from "./transaction.js";
 import { describeWithoutSource, INCARNATION_SPAN, type SourceFailure } from "./unconfirmed.js";
 import { type Channel, encodeChannel, listOrderedChannels, UnknownFates } from "./unknown-fates.js";
+import { OutcomeWaits } from "./waits.js";
 
-const MIN_POLL_INTERVAL_MS = 25;
-const MAX_POLL_INTERVAL_MS = 500;
 /** Times `failoverTimeoutMs`, how long a status waits for a ledger on the path. */
 const TRACE_TIMEOUT_FACTOR = 3;
 const REVISION_POLL_INTERVAL_MS = 30_000;
@@ -57,7 +59,7 @@ const DISCOVERY_BATCH_SIZE = 5;
 const CLOCK_REFUSAL_CODES = ["invalid_argument", "transaction_expired"];
 
 export interface ClientOptions extends Partial<Timeouts> {
-  /** The client whose keys are used. The default is `admin`. */
+  /** The client whose keys are used. The default is the directory's only client, or else `admin`. */
   name?: string;
 }
 
@@ -93,6 +95,11 @@ export class Client {
   readonly #sentDigests = new SentDigests();
   readonly #clocks = new LedgerClocks();
   readonly #scopes = new LedgerScopes();
+  readonly #waits = new OutcomeWaits({
+    closed: this.#closer.signal,
+    followSequences: (ledger, buildRequest, signal) => this.#follow(ledger, "FollowSequences", buildRequest, signal),
+    readDecisions: (ledger, requests) => this.#read(ledger, "GetDestinationStatuses", { requests }),
+  });
 
   private constructor(
     registry: Registry,
@@ -106,7 +113,7 @@ export class Client {
   /** Reads a network directory. Connections are made when they are first needed. */
   static async open(directory: string, options: ClientOptions = {}): Promise<Client> {
     checkKeys("the options", options, ["name", "failoverTimeoutMs", "requestTimeoutMs"]);
-    const { name = "admin", failoverTimeoutMs = 1000, requestTimeoutMs = 20_000 } = options;
+    const { name = await selectDefaultClient(directory), failoverTimeoutMs = 1000, requestTimeoutMs = 20_000 } = options;
     return new Client(await loadRegistry(directory), await loadCredentials(directory, name), { failoverTimeoutMs, requestTimeoutMs });
   }
 
@@ -196,6 +203,20 @@ export class Client {
     return (await (await this.#awaitReplicas(ledger)).read(method, request)) as Responses[Method];
   }
 
+  /** Yields a stream's responses across failovers and outages. `buildRequest` runs for each connection. */
+  async *#follow<Method extends keyof Responses>(
+    ledgerName: string,
+    method: Method,
+    buildRequest: () => object,
+    signal?: AbortSignal,
+  ): AsyncGenerator<Responses[Method], void> {
+    const ledger = await this.#resolve(ledgerName, (registry) => registry.resolveLedger(ledgerName));
+    for await (const response of (await this.#awaitReplicas(ledger)).follow(method, buildRequest, signal)) {
+      void this.#pollRevisions(ledger);
+      yield response as Responses[Method];
+    }
+  }
+
   /** Fetches and verifies the revisions that a ledger has and the client lacks. */
   async refreshRegistry(ledgerName: string): Promise<void> {
     await this.#fetchRevisions(ledgerName, (request) => this.#read(ledgerName, "ListRevisions", request));
@@ -283,6 +304,24 @@ export class Client {
     );
   }
 
+  async #requireMessageKeys(ledger: Ledger): Promise<void> {
+    await this.#pollRevisions(ledger);
+    if (!this.#scopes.acceptsScopes(ledger)) await this.refreshRegistry(ledger.name);
+    checkRule(
+      this.#scopes.acceptsScopes(ledger),
+      "invalid_argument",
+      `below rules version 4, ledger ${ledger.name} accepts idempotencyKey only in the options; run \`hopgate registry activate-rules\``,
+    );
+  }
+
+  #encodeMessage(registry: Registry, source: string, message: Message): Uint8Array {
+    const [send, { idempotencyKey, keyCreatedAt }] = [encodeSend(registry, message), message];
+    checkRule(!keyCreatedAt || idempotencyKey !== undefined, "invalid_argument", "keyCreatedAt needs idempotencyKey");
+    if (idempotencyKey === undefined) return send;
+    const producer = createProducer(this.credentials.name, idempotencyKey, keyCreatedAt);
+    return encodeKeyedSend(send, producer, this.#scopes.findKeyIncarnation(registry.resolveLedger(source), producer));
+  }
+
   async #execute(
     ledgerName: string,
     encode: (registry: Registry) => Uint8Array[],
@@ -299,6 +338,13 @@ export class Client {
       operationChannels: messages.map((message) => [...listOrderedChannels([message])][0]),
     }));
     if (operationChannels.filter((channel) => channel !== undefined).length > channels.size) await this.#requireFences(ledger);
+    const hasMessageKeys = messages.some((message) => message.idempotencyKey !== undefined);
+    checkRule(
+      !hasMessageKeys || idempotencyKey === undefined,
+      "invalid_argument",
+      "set idempotencyKey in the options or in the messages, not in both",
+    );
+    if (hasMessageKeys) await this.#requireMessageKeys(ledger);
     const idle = this.#idleProducers.get(ledger.id) ?? [];
     this.#idleProducers.set(ledger.id, idle);
     const reused = idempotencyKey === undefined ? idle.pop() : undefined;
@@ -331,7 +377,7 @@ export class Client {
         // Each resend acknowledges the last response, which would otherwise count against the client's share for a day.
         let { sequence } = producer;
         const createResend = (refused: Uint8Array[]) => createSubmission({ ...producer, sequence: ++sequence }, refused);
-        return createResubmission(sends, submission, idempotencyKey === undefined ? createResend : undefined);
+        return createResubmission(sends, submission, idempotencyKey === undefined && !hasMessageKeys ? createResend : undefined);
       };
       const response = await unknownFates.submitInOrder(channels, idempotencyKey, submission.fetchResponse, getResubmission);
       // After an error the producer's next sequence is uncertain, so only a success returns it.
@@ -383,10 +429,15 @@ export class Client {
   async sendBatch(source: string, messages: readonly Message[], options: WriteOptions = {}): Promise<(string | HopgateError)[]> {
     if (messages.length === 0) return [];
     const copies = copyInput(messages); // A refresh of the registry delays the encoding.
-    const pending = this.#execute(source, (registry) => copies.map((message) => encodeSend(registry, message)), options, copies);
+    const pending = this.#execute(source, (registry) => copies.map((message) => this.#encodeMessage(registry, source, message)), options, copies);
     this.#pendingBatches.set(pending, source);
     const results = await pending.finally(() => this.#pendingBatches.delete(pending));
-    return results.map((result) => (result instanceof HopgateError ? result : getOnlyResult(result.sent)));
+    return results.map((result, index) => {
+      if (!(result instanceof HopgateError)) return getOnlyResult(result.sent);
+      // The ledger no longer has the record of an earlier write with an expired key.
+      const hasExpiredKey = copies[index]?.idempotencyKey !== undefined && result.code === "transaction_expired";
+      return hasExpiredKey ? new UnknownFateError(result) : result;
+    });
   }
 
   /** Makes an ordered channel of `source` accept messages again after a gap. Check the message of unknown fate first, and send it next if it is missing. */
@@ -486,8 +537,8 @@ export class Client {
     return Promise.race([read, sleep(TRACE_TIMEOUT_FACTOR * this.timeouts.failoverTimeoutMs, undefined, { ref: false })]);
   }
 
-  /** Also sets a missing `query.digest` from the source, so that later reads stay with this message. */
-  async #readStatus(query: MessageQuery): Promise<Outcome | Pending> {
+  /** Also sets a missing `query.digest` from the source, so that later reads stay with this message. Without `tracesPath` it asks only the two ends. */
+  async #readStatus(query: MessageQuery, tracesPath = true): Promise<Outcome | Pending> {
     const { id } = query;
     const { destination } = parseEnds(id);
     const readArrival = () => this.#read(destination, "GetDestinationStatus", { id, digest: query.digest }).catch(ignoreOutage);
@@ -516,7 +567,7 @@ export class Client {
       status,
       explainArrival(arrival),
       async (link, senderHeight) => {
-        if (link.to === destination && !arrival) return undefined;
+        if (!tracesPath || (link.to === destination && !arrival)) return undefined;
         return this.#limitStatusRead(this.#read(link.to, "FindArrival", { link: link.id, senderHeight }).catch(ignoreOutage));
       },
     );
@@ -535,24 +586,21 @@ export class Client {
   }
 
   /**
-   * Polls until the message has an outcome or `signal` aborts. It outlasts unreachable ledgers, and rejects with
-   * `outcome_unknown` for a message that waits for an administrator.
+   * Waits until the message has an outcome or `signal` aborts. It outlasts unreachable ledgers, and rejects with
+   * `outcome_unknown` for a message that waits for an administrator. With `onPending` it also polls.
    */
   async waitForOutcome(id: string, options: MessageOptions & { signal?: AbortSignal; onPending?: (status: Pending) => void } = {}): Promise<Outcome> {
     checkKeys("the options", options, ["digest", "signal", "onPending"]);
     const { signal, onPending, digest } = options;
     const query = this.#sentDigests.createQuery(id, { digest });
-    for (let intervalMs = MIN_POLL_INTERVAL_MS; ; intervalMs = Math.min(intervalMs * 1.25, MAX_POLL_INTERVAL_MS)) {
-      try {
-        const status = await this.#readStatus(query);
-        if (status.state !== "pending") return status;
-        checkRule(status.blockedBy !== "operator", "outcome_unknown", `${id}: ${status.reason ?? ""}`);
-        onPending?.(status);
-      } catch (error) {
-        ignoreOutage(error);
-      }
-      await sleep(intervalMs, undefined, { signal });
-    }
+    parseEnds(id);
+    return this.#waits.waitForOutcome(query, signal, onPending !== undefined, async () => {
+      const status = await this.#readStatus(query, onPending !== undefined).catch(ignoreOutage);
+      if (status?.state !== "pending") return status;
+      checkRule(status.blockedBy !== "operator", "outcome_unknown", `${id}: ${status.reason ?? ""}`);
+      onPending?.(status);
+      return undefined;
+    });
   }
 
   /** Returns the destination's proof, or the source's if the destination has pruned the digest or does not answer. */
@@ -592,16 +640,45 @@ export class Client {
   async *followInbox(ledgerName: string, options: { after?: bigint; signal?: AbortSignal } = {}): AsyncGenerator<InboxEntry, void> {
     checkKeys("the options", options, ["after", "signal"]);
     const { after = 0n, signal } = options;
-    const ledger = await this.#resolve(ledgerName, (registry) => registry.resolveLedger(ledgerName));
-    const replicas = await this.#awaitReplicas(ledger);
     let cursor = convertCursor(after);
-    for await (const response of replicas.follow("FollowInbox", () => ({ after: String(cursor) }), signal)) {
-      void this.#pollRevisions(ledger);
-      for (const entry of ((response as Responses["FollowInbox"]).entries ?? []).map(convertInboxEntry)) {
+    for await (const { entries = [] } of this.#follow(ledgerName, "FollowInbox", () => ({ after: String(cursor) }), signal)) {
+      for (const entry of entries.map(convertInboxEntry)) {
         cursor = entry.cursor;
         yield entry;
       }
     }
+  }
+
+  /**
+   * Yields the matching outcomes that `source` settles behind the cursor `after`, once and in order, across failovers and outages, until
+   * `signal` aborts. Store the cursor of every page, even of an empty one. It rejects with `cursor_ahead` if a restore has lost the outcome of
+   * `after`, and with `pruned` once the ledger has pruned it. It needs rules version 4.
+   */
+  async *followOutcomes(
+    source: string,
+    options: { sender?: string; application?: string; after?: string; signal?: AbortSignal } = {},
+  ): AsyncGenerator<OutcomePage, void> {
+    checkKeys("the options", options, ["sender", "application", "after", "signal"]);
+    const { sender, application, signal } = options;
+    let { after = "" } = options;
+    checkTexts({ sender, application, after });
+    for await (const response of this.#follow(source, "FollowOutcomes", () => ({ sender, application, after }), signal)) {
+      if ((response.cursor ?? "") === after) continue;
+      after = response.cursor ?? "";
+      yield convertOutcomePage(response);
+    }
+  }
+
+  /**
+   * Returns the ID or refusal of each message of the write with `idempotencyKey`, and never writes. If `source` has no record of the key, it rejects
+   * with `unknown_message`, with `pruned` for an expired generated key, or with `outcome_unknown` if a restore may have lost the write.
+   */
+  async findMessagesByKey(source: string, idempotencyKey: string, options: { sender?: string } = {}): Promise<(string | HopgateError)[]> {
+    checkKeys("the options", options, ["sender"]);
+    const { sender = this.credentials.name } = options;
+    checkTexts({ sender, idempotencyKey });
+    const { results = [] } = await this.#read(source, "GetKeyResult", { sender, key: idempotencyKey });
+    return results.map(convertOperationResult).flatMap<string | HopgateError>((result) => (result instanceof HopgateError ? result : result.sent));
   }
 
   /** Releases the inbox entries up to and including `cursor`, for every consumer. It needs an administrator and is safe to repeat. */

@@ -33,6 +33,16 @@ export async function loadRegistry(directory: string): Promise<Registry> {
   }
 }
 
+/** Returns the directory's only client, or else `admin`. */
+export async function selectDefaultClient(directory: string): Promise<string> {
+  const clientsDirectory = join(directory, "clients");
+  const entries = existsSync(clientsDirectory) ? await readdir(clientsDirectory, { withFileTypes: true }) : [];
+  const names = entries.filter((entry) => !entry.isFile() && isValidName(entry.name)).map(({ name }) => name);
+  if (names.includes("admin")) return "admin";
+  checkRule(names.length <= 1, "invalid_argument", `${directory} has the keys of the clients ${names.join(", ")}; select one with the option name`);
+  return names[0] ?? "admin";
+}
+
 export async function loadCredentials(directory: string, name: string): Promise<Credentials> {
   checkRule(isValidName(name), "invalid_argument", `client name ${quoteText(name)} is invalid`);
   const clientDirectory = join(directory, "clients", name);

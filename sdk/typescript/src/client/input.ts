@@ -12,6 +12,13 @@ export function checkKeys<T extends object>(name: string, value: T, knownKeys: r
   }
 }
 
+/** Refuses a value of `fields` that is neither undefined nor well-formed text. */
+export function checkTexts(fields: Record<string, unknown>): void {
+  for (const [field, text = ""] of Object.entries(fields)) {
+    checkRule(typeof text === "string" && isWellFormed(text), "invalid_argument", `${field} must be well-formed text`);
+  }
+}
+
 /** Copies the byte arrays, arrays and plain objects in `value`, down to `maxDepth` levels. The default covers a batch's policies. */
 export function copyInput<T>(value: T, maxDepth = 4): T {
   if (maxDepth === 0 || typeof value !== "object" || value === null) return value;

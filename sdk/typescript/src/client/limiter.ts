@@ -24,7 +24,7 @@ export class RequestLimiter {
   constructor(
     private readonly maxCount: number,
     /** Reports whether a request has given up on the ledger. */
-    private readonly isOutage: (error: unknown) => error is HopgateError,
+    private readonly isOutage?: (error: unknown) => error is HopgateError,
   ) {}
 
   /** Calls `send` once `size` bytes are free. If it gives up, and no other request has succeeded meanwhile, the waiting ones fail too. */
@@ -43,7 +43,7 @@ export class RequestLimiter {
       this.#successCount++;
       return result;
     } catch (error) {
-      if (this.isOutage(error) && this.#successCount === successCount) {
+      if (this.isOutage?.(error) && this.#successCount === successCount) {
         for (; this.#first; this.#first = this.#first.next) this.#first.reject(new HopgateError(error.code, `not sent: ${error.detail}`));
       }
       throw error;

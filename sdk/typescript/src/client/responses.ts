@@ -45,6 +45,12 @@ interface RawSourceStatus {
   noPath?: string;
 }
 
+interface RawOutcomePage {
+  outcomes?: (Partial<Pick<SettledOutcome, "sender" | "caller" | "channel" | "resolved">> &
+    Pick<SettledOutcome, "cursor" | "id" | "verdict"> & { result?: string; time: string })[];
+  cursor?: string;
+}
+
 /** The responses by method. */
 export interface Responses {
   Submit: { results?: RawOperationResult[] };
@@ -67,6 +73,10 @@ export interface Responses {
     deferralReason?: string;
     released?: boolean;
   };
+  GetDestinationStatuses: { statuses?: Responses["GetDestinationStatus"][] };
+  GetKeyResult: { results?: RawOperationResult[] };
+  FollowOutcomes: RawOutcomePage;
+  FollowSequences: { watermark?: string; ranges?: string[]; next?: string };
   GetOverview: { restore?: { unreconciledOwners?: string[] } };
   GetProof: { proof?: string };
   Query: { response?: string };
@@ -103,6 +113,30 @@ export interface Outcome {
   resolved?: boolean;
   /** The administrator's verdict, which the callback got, if `verdict` is the destination's. */
   resolvedVerdict?: Verdict;
+}
+
+/** A message's outcome as its source has settled it. */
+export interface SettledOutcome {
+  /** The `after` with which a reader continues behind this outcome. */
+  cursor: string;
+  id: string;
+  state: "executed" | "failed";
+  verdict: Verdict;
+  /** The application's result, or the text of its error. */
+  result: Uint8Array;
+  /** Empty for an application's message. `caller` is then the client whose call caused it, if any. */
+  sender: string;
+  caller: string;
+  channel: string;
+  /** Set if an administrator chose `verdict`. */
+  resolved: boolean;
+  settledAt: Date;
+}
+
+/** Consecutive outcomes that match a filter, or none. `cursor` is the `after` with which a reader continues behind the page. */
+export interface OutcomePage {
+  outcomes: SettledOutcome[];
+  cursor: string;
 }
 
 /** What a pending message waits for. docs/api.md describes the values. */
@@ -152,6 +186,14 @@ export function convertOperationResult({ error, sent = [], output }: RawOperatio
 
 export function convertInboxEntry({ cursor, id, sender = "", channel = "", ordered = false, payload }: RawInboxEntry): InboxEntry {
   return { cursor: BigInt(cursor), id, sender, channel, ordered, payload: decodeBytes(payload) };
+}
+
+export function convertOutcomePage(page: RawOutcomePage): OutcomePage {
+  const outcomes = (page.outcomes ?? []).map(({ cursor, id, verdict, result, sender = "", caller = "", channel = "", resolved = false, time }) => {
+    const state = getVerdictStatus(verdict);
+    return { cursor, id, state, verdict, result: decodeBytes(result), sender, caller, channel, resolved, settledAt: new Date(time) };
+  });
+  return { outcomes, cursor: page.cursor ?? "" };
 }
 
 /** `decision` is the destination's. It has the application's result, even an empty one, as long as it has the header. */

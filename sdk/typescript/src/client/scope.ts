@@ -41,8 +41,13 @@ export class LedgerScopes {
     if (!this.acceptsScopes(ledger)) return undefined;
     const { key } = producer;
     if (!key || key.generated) return { incarnation: key?.generated?.incarnation ?? producer.incarnation, hasEarlierKey: false };
-    const origin = key.createdAt && this.#keyTimes.get(key.createdAt);
-    const isNew = origin?.ledger === ledger.id && origin.timeMs === key.createdAtMs && origin.incarnation >= producer.incarnation;
-    return { incarnation: isNew ? origin.incarnation : producer.incarnation, hasEarlierKey: !isNew };
+    const origin = this.findKeyIncarnation(ledger, producer) ?? -1;
+    return { incarnation: Math.max(origin, producer.incarnation), hasEarlierKey: origin < producer.incarnation };
+  }
+
+  /** Returns the incarnation in which the key of `producer` was created, if that is known. */
+  findKeyIncarnation(ledger: Ledger, { key }: Producer): number | undefined {
+    const origin = key?.createdAt && this.#keyTimes.get(key.createdAt);
+    return key?.generated?.incarnation ?? (origin?.ledger === ledger.id && origin.timeMs === key?.createdAtMs ? origin.incarnation : undefined);
   }
 }

@@ -41,6 +41,9 @@ export interface Message {
   /** Pins the path to these ledgers, both ends included. */
   path?: string[];
   policy?: Policy;
+  /** As in `WriteOptions`, but for this message alone, whichever batch repeats it. It needs rules version 4. */
+  idempotencyKey?: string;
+  keyCreatedAt?: Date;
 }
 
 /** A series of transactions, and the sequence of the next one. */
@@ -67,7 +70,7 @@ function hashParts(...parts: (Uint8Array | string)[]): Buffer {
 /** Returns the producer that `idempotencyKey` names, or a random one. */
 export function createProducer(clientName: string, idempotencyKey?: string, keyCreatedAt?: Date): Producer {
   checkRule(
-    idempotencyKey === undefined || (idempotencyKey !== "" && isWellFormed(idempotencyKey)),
+    idempotencyKey === undefined || (typeof idempotencyKey === "string" && idempotencyKey !== "" && isWellFormed(idempotencyKey)),
     "invalid_argument",
     "idempotencyKey must be non-empty, well-formed text",
   );
@@ -102,7 +105,18 @@ function checkInteger(field: string, value: number, maximum: number): number {
 }
 
 export function encodeSend(registry: Registry, message: Message): Uint8Array {
-  checkKeys("a message", message, ["destination", "payload", "application", "channel", "ordered", "timeoutMs", "path", "policy"]);
+  checkKeys("a message", message, [
+    "destination",
+    "payload",
+    "application",
+    "channel",
+    "ordered",
+    "timeoutMs",
+    "path",
+    "policy",
+    "idempotencyKey",
+    "keyCreatedAt",
+  ]);
   checkKeys("a policy", message.policy ?? {}, ["protocols", "minThreshold", "maxHops", "excludedLedgers"]);
   checkRule(typeof (message.ordered ?? false) === "boolean", "invalid_argument", "ordered must be a boolean");
   const { application = "inbox", channel = "", timeoutMs = 0, path = [] } = message;
@@ -126,6 +140,16 @@ export function encodeSend(registry: Registry, message: Message): Uint8Array {
     .writeRaw(policy)
     .writeUints(resolveIds(path));
   return writer.writeBytes(convertToBytes("payload", message.payload)).finish();
+}
+
+/** Returns the operation that runs `send` only once for the key of `producer`. `incarnation` is that of the key, if it is known. */
+export function encodeKeyedSend(send: Uint8Array, producer: Producer, incarnation: number | undefined): Uint8Array {
+  const writer = new Writer()
+    .writeByte(0x0c)
+    .writeRaw(producer.id)
+    .writeByte(Number(incarnation !== undefined));
+  if (incarnation !== undefined) writer.writeUint(incarnation).writeUint(producer.key?.generated?.expiryMs ?? 0);
+  return writer.writeRaw(send).finish();
 }
 
 export function encodeCall(application: string, input: Uint8Array | string): Uint8Array {

@@ -1,0 +1,123 @@
+package producers
+
+import (
+	"github.com/fallowmere/hopgate/internal/gateway/block"
+	"github.com/fallowmere/hopgate/internal/gateway/persist"
+	"github.com/fallowmere/hopgate/internal/wire"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+const (
+	// keyedSendWork is the constant for the lookup and the record of a send's idempotency key.
+	keyedSendWork = 2 * block.KeyWork
+	// keyRecordMarker starts the record of a keyed send, which is a producer with its only response in one value. Any
+	// other producer's record starts with its last sequence, which is above 0.
+	keyRecordMarker = 0
+)
+
+func (t *Table) saveKeyRecord(p *producer, validUntil ir.Time, operationsHash ir.Hash, result ir.OperationResult) {
+	response := (&ir.Response{Results: []ir.OperationResult{result}}).Encode()
+	p.expiresAt = uint64(validUntil.Add(ir.ProducerRetention))
+	record := append(wire.AppendUint(append(t.block.Record[:0], keyRecordMarker), p.expiresAt), operationsHash[:]...)
+	t.block.Record = append(record, response...)
+	t.block.Store.Set(persist.AddPrefix(persist.PrefixProducer, p.key), t.block.Record)
+	t.shares.Producers.Add(p.sender, 1)
+	t.shares.Responses.Add(p.sender, uint64(responseOverhead+len(response)))
+	t.registerProducer(p)
+}
+
+func (p *producer) decodeKeyRecord(stored []byte) {
+	reader := wire.NewReader(stored[1:])
+	p.isKnown, p.isShared, p.last, p.acknowledged, p.expiresAt = true, true, 1, 0, reader.Uint()
+	p.keyResponse = reader.Rest()
+	p.responseBytes = uint64(responseOverhead + getResponseSize(p.keyResponse))
+}
+
+// EstimateKeyWork returns what the leader adds to EstimateWork for the keyed sends among operations.
+func EstimateKeyWork(operations []ir.Operation) (work int) {
+	for _, operation := range operations {
+		if ir.GetSendKey(operation) != nil {
+			work += keyedSendWork
+		}
+	}
+	return work
+}
+
+// DeduplicateKeys returns run, except that a send with a key runs only if the ledger has no record of that key. hashes
+// has the result of ir.Send.HashWithoutKey at the index of each such send.
+func (t *Table) DeduplicateKeys(outer *ir.ClientTransaction, hashes []ir.Hash, run RunOperation) RunOperation {
+	return func(index int) ir.OperationResult {
+		sendKey := ir.GetSendKey(outer.Operations[index])
+		if sendKey == nil {
+			return run(index)
+		}
+		t.block.Work.AddWork(keyedSendWork)
+		if sendKey.Producer == outer.Producer {
+			return ir.OperationResult{Err: ir.Errorf(ir.CodeInvalidArgument, "the key's producer is that of its transaction")}
+		}
+		own := sendKey.BuildTransaction(outer)
+		p := t.loadProducer(EncodeKey(&own), &own)
+		if p.last >= own.Sequence {
+			encoded, err := t.loadResponse(&p, own.Sequence, hashes[index])
+			if err != nil {
+				return ir.OperationResult{Err: err}
+			}
+			result := decodeResults(encoded)[0]
+			if result.Err != nil && result.Err.Code == ir.CodeRateLimited {
+				result.Err.Detail = ir.StoredPrefix + result.Err.Detail
+			}
+			return result
+		}
+		if err := t.checkNewKey(&p, &own); err != nil {
+			return ir.OperationResult{Err: err}
+		}
+		result := run(index)
+		// A producer sends a rate-limited message again, which a stored refusal would prevent.
+		if result.Err == nil || result.Err.Code != ir.CodeRateLimited {
+			t.saveKeyRecord(&p, own.ValidUntil, hashes[index], result)
+		}
+		return result
+	}
+}
+
+func (t *Table) checkNewKey(p *producer, own *ir.ClientTransaction) *ir.Error {
+	if err := t.CheckIncarnation(own, t.block.Time); err != nil {
+		return err
+	}
+	if err := CheckTransaction(own, p.last, t.block.Time); err != nil {
+		return err
+	}
+	return t.checkProducerShares(p)
+}
+
+func decodeResults(encoded []byte) []ir.OperationResult {
+	response, err := ir.DecodeResponse(encoded)
+	persist.CheckStored(err)
+	return response.Results
+}
+
+// GetKeyResults implements the method of inspect.Gateway.
+func (t *Table) GetKeyResults(sender, key string) ([]ir.OperationResult, *ir.Error) {
+	generated, err := ir.ParseGeneratedKey(key)
+	if err != nil {
+		return nil, ir.AsError(err, ir.CodeInvalidArgument)
+	}
+	sendKey, ledger := ir.SendKey{Producer: ir.DeriveProducerID(sender, key)}, t.block.Ledger
+	if generated != nil {
+		sendKey.HasIncarnation, sendKey.Incarnation, sendKey.Expiry = true, generated.Incarnation, generated.Expiry
+	}
+	own := sendKey.BuildTransaction(&ir.ClientTransaction{Sender: sender, Incarnation: ledger.Incarnation})
+	p := t.loadProducer(EncodeKey(&own), &own)
+	if stored := t.getStoredResponse(&p, own.Sequence); stored != nil {
+		return decodeResults(decompressResponse(stored[len(ir.Hash{}):])), nil
+	}
+	switch refusal := t.CheckIncarnation(&own, t.block.Time); {
+	case refusal != nil && refusal.Code == ir.CodeRolledBack:
+		return nil, ir.Errorf(ir.CodeOutcomeUnknown,
+			"%s has no record of the key %.80q, but it was restored, and a lost block may have applied that write", ledger.Name, key)
+	case generated != nil && generated.Expiry < t.block.Time:
+		return nil, ir.Errorf(ir.CodePruned, "the key %.80q has expired, and %s no longer has a record of it", key, ledger.Name)
+	}
+	return nil, ir.Errorf(ir.CodeUnknownMessage, "%s has no final write of client %s with the key %.80q from the last 24 hours",
+		ledger.Name, sender, key)
+}

@@ -1,0 +1,64 @@
+// Tests keyed batches, waits and the outcome log on ledgers A and B. Arguments: the network directory and the hopgate binary.
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { Client, HopgateError, type Message, type SettledOutcome } from "../src/index.js";
+import { directory, runCommand } from "./commands.js";
+
+const OPTIONS = { timeout: 120_000 };
+const bundleDirectory = join(directory, "alice-bundle");
+await runCommand(`bundle --client alice --output ${bundleDirectory}`);
+const client = await Client.open(bundleDirectory, { requestTimeoutMs: 60_000 });
+after(() => {
+  client.close();
+});
+
+const messages: Message[] = Array.from({ length: 300 }, (_, index) => ({
+  destination: "B",
+  payload: String(index),
+  ordered: true,
+  idempotencyKey: `order-${index}`,
+}));
+const expectedIds = messages.map((_, index) => `A/B/inbox/${index + 1}`);
+
+async function readOutcomes(afterCursor: string | undefined, count: number): Promise<SettledOutcome[]> {
+  const outcomes: SettledOutcome[] = [];
+  for await (const page of client.followOutcomes("A", { sender: "alice", after: afterCursor })) if (outcomes.push(...page.outcomes) >= count) break;
+  return outcomes;
+}
+
+test("a message's key is the same in any batch, in the options and in the CLI", OPTIONS, async () => {
+  assert.deepEqual(await client.sendBatch("A", messages.slice(0, 200)), expectedIds.slice(0, 200));
+  assert.deepEqual(await client.sendBatch("A", messages.slice(100)), expectedIds.slice(100));
+  assert.equal(await client.send("A", { destination: "B", payload: "7", ordered: true }, { idempotencyKey: "order-7" }), expectedIds[7]);
+  assert.deepEqual(await client.findMessagesByKey("A", "order-7"), [expectedIds[7]]);
+  assert.match((await runCommand("status --from A --key order-7 --sender alice")).stdout, /A\/B\/inbox\/8\n/);
+  await assert.rejects(client.findMessagesByKey("A", "order-7", { sender: "admin" }), { code: "unknown_message" });
+  const [conflict] = await client.sendBatch("A", [{ destination: "B", payload: "changed", idempotencyKey: "order-7" }]);
+  assert.ok(conflict instanceof HopgateError && conflict.code === "idempotency_conflict");
+  await assert.rejects(client.sendBatch("A", messages, { idempotencyKey: "batch" }), { code: "invalid_argument" });
+});
+
+test("waits end with their outcomes, an unknown ID and an abort", OPTIONS, async () => {
+  const aborter = new AbortController();
+  const waits = expectedIds.map((id) => client.waitForOutcome(id));
+  const aborted = assert.rejects(client.waitForOutcome("A/B/inbox/1", { signal: aborter.signal }), { name: "AbortError" });
+  aborter.abort();
+  await Promise.all([aborted, assert.rejects(client.waitForOutcome("A/B/inbox/999"), { code: "unknown_message" })]);
+  assert.deepEqual(new Set((await Promise.all(waits)).map(({ verdict }) => verdict)), new Set(["executed"]));
+});
+
+test("outcomes resume behind any cursor", OPTIONS, async () => {
+  const outcomes = await readOutcomes(undefined, messages.length);
+  assert.deepEqual(
+    outcomes.map(({ id, verdict }) => `${id} ${verdict}`),
+    expectedIds.map((id) => `${id} executed`),
+  );
+  assert.deepEqual(await readOutcomes(outcomes[49]?.cursor, messages.length - 50), outcomes.slice(50));
+  await assert.rejects(readOutcomes("17", 1), { code: "invalid_argument" });
+});
+
+test("a generated key is the same in a message and in the options", OPTIONS, async () => {
+  const [message, idempotencyKey] = [{ destination: "B", payload: "" }, await client.newIdempotencyKey("A")];
+  assert.equal(await client.send("A", { ...message, idempotencyKey }), await client.send("A", message, { idempotencyKey }));
+});
