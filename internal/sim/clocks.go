@@ -15,6 +15,9 @@ const (
 	driftDivisor    time.Duration = 5000
 )
 
+// minCatchUpStep is the least step of a ledger that is behind its clocks and a witness (docs/ledger.md).
+const minCatchUpStep = ir.Second
+
 // ledgerClock compares a ledger's block time with true time.
 type ledgerClock struct {
 	// admissions has the true time of each transaction's first admission, by its hash.
@@ -61,7 +64,11 @@ func (s *simulation) recordAdmission(l *ledgerState, transaction []byte, blockTi
 		c.admissions[hash] = s.World.Now()
 	}
 	offset := blockTime.Sub(s.getTime())
-	if offset < c.minOffset || s.World.Now().Before(c.steppedUntil) {
+	hasCaughtUp := c.hasStepped && offset-c.minOffset >= minCatchUpStep && offset <= maxFollowedStep+s.plan.maxClockSkew
+	if hasCaughtUp {
+		s.count("exempt/caught_up_with_witness")
+	}
+	if offset < c.minOffset || hasCaughtUp || s.World.Now().Before(c.steppedUntil) {
 		c.minOffset = offset
 	}
 	if gain := offset - c.minOffset; gain > c.getMaxGain(s.World.Elapsed()) {
