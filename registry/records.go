@@ -42,12 +42,15 @@ type Records struct {
 	Processes    []Process     `json:"processes,omitempty"`
 }
 
+// DefaultBlockInterval is the value of a Ledger.BlockInterval of 0.
+const DefaultBlockInterval ir.Duration = 70
+
 // Ledger is a replicated group. ID, Name, FinalityDelay and Validators never change.
 type Ledger struct {
 	ID            ir.LedgerID `json:"id"`
 	Name          string      `json:"name"`
 	FinalityDelay ir.Duration `json:"finality_delay_ms"`
-	// BlockInterval is the shortest time between blocks, read when a replica starts; 0 is the default.
+	// BlockInterval is the time between the leader's ticks, read when a replica starts; 0 is DefaultBlockInterval.
 	BlockInterval ir.Duration `json:"block_interval_ms,omitempty"`
 	// Validators names the key set whose members are the ledger's replicas.
 	Validators string `json:"validators"`

@@ -5,6 +5,9 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
+// HasRulesV4 implements statemachine.Machine.
+func (g *Gateway) HasRulesV4() bool { return g.block.HasRulesV4() }
+
 // GetValidators implements statemachine.Machine.
 func (g *Gateway) GetValidators() statemachine.Validators {
 	keySet := g.block.Registry.GetValidators(g.block.LedgerID)

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/statemachine"
-	"github.com/fallowmere/hopgate/ir"
 )
 
 // One event of an admissionScan reads about maxScanBytes. Other events run in the scanInterval after it.
@@ -16,23 +15,22 @@ const (
 // admissionScan rebuilds the machine's admission state on a new leader, from the blocks that are not applied yet.
 // Only the finality delay bounds those, so the leader sends heartbeats and serves reads between its events.
 type admissionScan struct {
-	// index and height are those of the last entry and the last block that were read.
-	index, height uint64
-	endIndex      uint64
-	timer         deadline
+	blockCursor
+	endIndex uint64
+	timer    deadline
 }
 
 func (s *admissionScan) isRunning() bool { return s.index < s.endIndex }
 
 func (r *Replica) startAdmissionScan() {
 	r.machine.ResetAdmission(nil)
-	r.proposer.scan = admissionScan{index: r.applied.index, height: r.applied.height, endIndex: r.log.last.index}
+	r.proposer.scan = admissionScan{blockCursor: r.applied.newBlockCursor(), endIndex: r.log.last.index}
 	r.continueAdmissionScan()
 }
 
 func (r *Replica) continueAdmissionScan() {
 	s := &r.proposer.scan
-	if s.index < r.applied.index {
+	if s.index < r.applied.index || max(s.height, s.appliedHeight) < r.applied.height {
 		r.startAdmissionScan() // Applying has overtaken the scan.
 		return
 	}
@@ -41,14 +39,9 @@ func (r *Replica) continueAdmissionScan() {
 		checkError(err)
 		var blocks []statemachine.Block
 		for _, entry := range entries {
-			if len(entry.GetData()) > 0 {
-				s.height++
-				block, _ := decodeBlock(s.height, entry.GetData())
-				blocks = append(blocks, block)
-			}
+			blocks = append(blocks, s.readBlocks(entry)...)
 		}
 		r.machine.ExtendAdmission(blocks)
-		s.index += uint64(len(entries))
 		size += getDataSize(entries)
 	}
 	if s.isRunning() {
@@ -56,15 +49,12 @@ func (r *Replica) continueAdmissionScan() {
 	}
 }
 
-// readLastBlockTime returns the time of the last block in the log.
-func (r *Replica) readLastBlockTime() ir.Time {
+// readLastBlock returns the last block in the log as decodeLastBlock does, or only its Time if it is applied.
+func (r *Replica) readLastBlock() (statemachine.Block, clockCorrections) {
 	for index := r.log.last.index; index > r.applied.index; index-- {
-		entries, err := r.log.Entries(index, index+1, maxBlockSize)
-		checkError(err)
-		if data := entries[0].GetData(); len(data) > 0 {
-			block, _ := decodeBlock(0, data)
-			return block.Time
+		if entry := r.log.readEntry(index); len(entry.GetData()) > 0 {
+			return decodeLastBlock(entry)
 		}
 	}
-	return r.applied.time
+	return statemachine.Block{Time: r.applied.time}, r.applied.corrections
 }

@@ -244,7 +244,8 @@ func (state *certifier) failAll(err *ir.Error) {
 // certifyBlock publishes a block's statement on a leader, and signs it on a preferred signer.
 func (r *Replica) certifyBlock(block *pendingBlock, result statemachine.Result) {
 	state := &r.certifier
-	if state.isSignerRequested && r.getQuorumTime()-block.finalAt < certifyTimeout {
+	isPushed := !block.block.IsInterim // A signer applies an interim block late, unless it is asked.
+	if isPushed && state.isSignerRequested && r.getQuorumTime()-block.finalAt < certifyTimeout {
 		r.sendSignature(signRequest{requester: r.leader, statement: result.Statement}, true)
 	}
 	if !r.isLeading() {
@@ -272,7 +273,7 @@ func (r *Replica) certifyBlock(block *pendingBlock, result statemachine.Result) 
 		return
 	}
 	state.publications = append(state.publications, queued)
-	r.startCollection(started, true)
+	r.startCollection(started, isPushed)
 }
 
 func (r *Replica) isSignerRequested(peer *member) bool {

@@ -252,9 +252,12 @@ func (r *Replica) getQuorumTime() time.Duration { return r.env.Elapsed() + r.clo
 // getLedgerTime is ahead of getQuorumTime while a forward step does not count for finality yet.
 func (r *Replica) getLedgerTime() time.Duration { return r.env.Elapsed() + r.clock.ledgerOffset }
 
-// getNextBlockTime rounds up, so that a block's time is not before its transactions' arrival.
-func (r *Replica) getNextBlockTime() ir.Time {
-	now, offset := r.env.Elapsed(), r.clock.stampOffset
+func (r *Replica) getNextBlockTime() ir.Time { return r.getBlockTime(r.env.Elapsed()) }
+
+// getBlockTime returns the time of a block that closes at the monotonic time now. It rounds up, so that a block's time
+// is not before its transactions' arrival.
+func (r *Replica) getBlockTime(now time.Duration) ir.Time {
+	offset := r.clock.stampOffset
 	if now < r.clock.warmupEnd {
 		offset = max(offset, r.clock.warmupOffset)
 	}

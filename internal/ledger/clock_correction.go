@@ -47,19 +47,10 @@ func fitToBounds(value, low, high time.Duration) (time.Duration, bool) {
 // loadClockCorrections returns a copy of the corrections of the log's last block, one per member, and
 // that block's time.
 func (r *Replica) loadClockCorrections() (clockCorrections, ir.Time) {
-	stored, blockTime := r.applied.corrections, r.applied.time
-	for index := r.log.last.index; index > r.applied.index; index-- {
-		entries, err := r.log.Entries(index, index+1, maxBlockSize)
-		checkError(err)
-		if data := entries[0].GetData(); len(data) > 0 {
-			block, corrections := decodeBlock(0, data)
-			stored, blockTime = corrections, block.Time
-			break
-		}
-	}
+	last, stored := r.readLastBlock()
 	corrections := make(clockCorrections, len(r.members))
 	copy(corrections, stored)
-	return corrections, blockTime
+	return corrections, last.Time
 }
 
 // updateClockCorrections makes the least change that agrees with the wall clocks sampled at or after

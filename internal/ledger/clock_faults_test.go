@@ -200,7 +200,7 @@ func TestFirstBlockAfterAcceptedStepHasItsSize(t *testing.T) {
 		g.checkOffsets(0, time.Hour)
 		leader, firstIndex := g.waitForLeader(), len(g.blocks)
 		if seed%2 == 0 {
-			leader.proposer.nextBlockAt = never
+			leader.proposer.scheduler.RecordBlock(never/2, false) // no further block is due
 			g.world.After(2*heartbeatInterval, func() { g.world.PowerOff(leader.name) })
 		}
 		g.acceptClockOffset()

@@ -266,6 +266,9 @@ func (r *Replica) announceCommit() time.Duration {
 	wake, previousIndex := never, c.dueIndex
 	first := sort.Search(len(blocks), func(offset int) bool { return blocks[offset].position.index > c.dueIndex })
 	for _, pending := range blocks[first:] {
+		if pending.entryOffset > 0 && pending.position.index == c.dueIndex {
+			continue
+		}
 		if dueAt := pending.finalAt - r.config.getPrepareLead(); dueAt > r.getQuorumTime() {
 			wake = dueAt
 			break

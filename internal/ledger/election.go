@@ -251,10 +251,7 @@ func (r *Replica) handOverLeadership() {
 	if r.node == nil || r.leader != r.self {
 		return
 	}
-	if len(r.proposer.transactions) > 0 {
-		r.closeBlock()
-	}
-	r.replicateBlocks()
+	r.proposer.flushProposals()
 	r.processReady()
 	var successor, bestRank, bestHeight uint64
 	isStalled := max(r.election.unappliedTickCount, r.election.stalledTickCount) >= maxStalledTickCount

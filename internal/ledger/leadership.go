@@ -20,8 +20,8 @@ func (r *Replica) GetTime() ir.Time { return r.getNextBlockTime() }
 // It returns false unless the replica serves.
 func (r *Replica) Include(transaction []byte) (isIncluded bool) {
 	r.runEvent(func() {
-		if r.isLeading() && r.checkTimeLag() == nil {
-			isIncluded = r.includeAdmission(statemachine.Admission{Include: transaction}, "", nil) == nil
+		if isIncluded = r.isLeading() && r.checkTimeLag() == nil; isIncluded {
+			r.proposer.includeOwnTransaction(transaction, statemachine.Timing{MayBeOvertaken: true}, nil)
 		}
 	})
 	return isIncluded

@@ -51,14 +51,26 @@ func (m *testMachine) Save() {
 	m.store.Set([]byte("#state"), encoded)
 }
 
+// testTimings maps the first word of a transaction to its timing. FloorTimes are relative to the admission.
+var testTimings = map[string]statemachine.Timing{
+	"send":    {StartsMessages: true, MayBeOvertaken: true},
+	"claim":   {HasNoOutput: true, IsImmediate: true},
+	"transit": {OrderKey: 1, MayBeOvertaken: true},
+	"last":    {HasNoOutput: true, OrderKey: 1, FloorTimes: [ir.MaxHops]ir.Time{0: 500}},
+}
+
 func (m *testMachine) Admit(transaction []byte, blockTime ir.Time) statemachine.Admission {
 	if string(transaction) == "refuse" {
 		return statemachine.Admission{Err: ir.Errorf(ir.CodePaused, "refused")}
 	}
 	m.group.recordAdmission(transaction, blockTime)
-	var delay ir.Duration
-	if _, err := fmt.Fscanf(bytes.NewReader(transaction), "due in %d", &delay); err == nil {
-		return statemachine.Admission{Include: transaction, DueAt: blockTime.Add(delay)}
+	if timing, ok := testTimings[strings.SplitN(string(transaction[:min(len(transaction), 16)]), " ", 2)[0]]; ok {
+		for hopCount, age := range timing.FloorTimes {
+			if age != 0 {
+				timing.FloorTimes[hopCount] = blockTime - age
+			}
+		}
+		return statemachine.Admission{Include: transaction, Timing: timing}
 	}
 	var work int
 	_, _ = fmt.Fscanf(bytes.NewReader(transaction), "work %d", &work) // any other transaction has none
@@ -85,9 +97,11 @@ func (m *testMachine) ExtendAdmission(pending []statemachine.Block) {
 	}
 }
 
+// Prepare hashes the bounds of the entry too, so a replica that groups blocks differently has another digest.
 func (m *testMachine) Prepare(blocks ...statemachine.Block) (values []any) {
 	for _, block := range blocks {
-		values = append(values, ir.Hash(sha256.Sum256(fmt.Appendf(bytes.Join(block.Transactions, []byte{0}), "%d", block.Time))))
+		data := bytes.Join(block.Transactions, []byte{0})
+		values = append(values, ir.Hash(sha256.Sum256(fmt.Append(data, block.Time, blocks[0].Height, len(blocks)))))
 	}
 	return values
 }
@@ -143,6 +157,8 @@ func (m *testMachine) Endorse(statement []byte) (ir.Hash, bool) {
 }
 
 func (m *testMachine) GetNextWake() ir.Time { return m.wake }
+
+func (m *testMachine) HasRulesV4() bool { return m.height >= m.group.rulesV4Height }
 
 func (m *testMachine) GetValidators() statemachine.Validators {
 	return statemachine.Validators{Epoch: m.epoch, Keys: m.group.keys[m.epoch%2], Threshold: len(m.group.replicas)/2 + 1}

@@ -10,10 +10,11 @@ import (
 
 func FuzzDecodeBlock(f *testing.F) {
 	f.Add([]byte{1, 7, 1, 2, 't', 'x'})
-	f.Add([]byte{formatVersion, 0, 7, 0})
+	f.Add([]byte{singleBlockFormat, 0, 7, 0})
+	f.Add([]byte{multiBlockFormat, 0, 0, 7, 0, flagIsInterim, 8, 0})
 	f.Fuzz(func(t *testing.T, data []byte) {
-		_, checkErr := scanBlock(data, nil)
-		if _, decodeErr := scanBlock(data, &statemachine.Block{}); (checkErr == nil) != (decodeErr == nil) {
+		_, checkErr := scanEntry(data, false, func(statemachine.Block) {})
+		if _, decodeErr := scanEntry(data, true, func(statemachine.Block) {}); (checkErr == nil) != (decodeErr == nil) {
 			t.Errorf("checking gives %v, and decoding gives %v", checkErr, decodeErr)
 		}
 	})

@@ -15,7 +15,8 @@ import (
 // applied in memory only: the stored state and the stored commit index do not pass the proven index. If the leader's
 // wait ends, its first block proves them. If it gets a restore instead, the group drops them.
 //
-// A service block is one without PrecedesService. Other entries have no effect that a lost block can contradict.
+// A service block is one without PrecedesService, and shares its entry only with others. Other entries have no effect
+// that a lost block can contradict.
 
 // commitProof tracks the entries that a restore keeps.
 type commitProof struct {
@@ -29,11 +30,11 @@ type commitProof struct {
 	termStartIndex uint64
 }
 
-func isServiceBlock(entry *pb.Entry) bool {
+func hasServiceBlocks(entry *pb.Entry) bool {
 	if len(entry.GetData()) == 0 {
 		return false
 	}
-	block, _ := decodeBlock(0, entry.GetData())
+	block, _ := decodeLastBlock(entry)
 	return !block.PrecedesService
 }
 
@@ -41,7 +42,7 @@ func isServiceBlock(entry *pb.Entry) bool {
 func (r *Replica) advanceProvenIndex(accepted []*pb.Entry) {
 	proof := &r.proof
 	for _, entry := range accepted {
-		if entry.GetTerm() != proof.servingTerm && isServiceBlock(entry) {
+		if entry.GetTerm() != proof.servingTerm && hasServiceBlocks(entry) {
 			proof.servingTerm = entry.GetTerm()
 		}
 	}
@@ -65,7 +66,7 @@ func (r *Replica) proveAppliedEntry(applied *pendingBlock) {
 // findUnprovenTerm returns the term of the last service block in (proven index, lastIndex], or 0.
 func (r *Replica) findUnprovenTerm(lastIndex uint64) uint64 {
 	for index := lastIndex; index > r.proof.index; index-- {
-		if entry := r.log.readEntry(index); isServiceBlock(entry) {
+		if entry := r.log.readEntry(index); hasServiceBlocks(entry) {
 			return entry.GetTerm()
 		}
 	}

@@ -5,6 +5,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/wire"
 )
 
@@ -106,7 +107,7 @@ func hasValidShape(message *pb.Message) bool {
 			if len(entry.GetData()) == 0 {
 				continue
 			}
-			if _, err := scanBlock(entry.GetData(), nil); err != nil {
+			if _, err := scanEntry(entry.GetData(), false, func(statemachine.Block) {}); err != nil {
 				return false
 			}
 		}

@@ -41,10 +41,12 @@ func (r *Replica) readByLease(callerTime ir.Time, done func(machine statemachine
 // getLastDueIndex returns an index after which no block of a leader's log is final at readTime. Entries
 // that are not committed count, because a later leader may have committed them.
 func (r *Replica) getLastDueIndex(readTime time.Duration) uint64 {
+	var dueIndex uint64
 	for _, proposed := range r.proposer.proposals {
 		if proposed.position.index != 0 && proposed.finalAt > readTime {
-			return proposed.position.index - 1
+			return max(proposed.position.index-1, dueIndex) // An earlier block of the same entry may be due.
 		}
+		dueIndex = proposed.position.index
 	}
 	return r.log.last.index
 }

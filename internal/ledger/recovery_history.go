@@ -114,7 +114,8 @@ func (r *Replica) holdForComparison(leader *member, message *pb.Message) bool {
 			r.comparison.heldMessage = nil // The stop may have ended, and the next answer is that of the prefixCheck.
 			return false
 		}
-		last = r.applied.logPosition
+		index := r.applied.getStartedIndex()
+		last = logPosition{term: r.log.getTerm(index), index: index}
 	}
 	r.comparison.position = last
 	r.comparison.heldMessage = message
@@ -283,7 +284,7 @@ func (l *raftLog) findLastBlock(lastIndex uint64) (index uint64, isFound bool) {
 // that block is compacted and the stored state has a later one.
 func (l *raftLog) findLastBlockTime(lastIndex uint64) (blockTime ir.Time, isFound bool) {
 	if index, hasBlock := l.findLastBlock(lastIndex); hasBlock {
-		block, _ := decodeBlock(0, l.readEntry(index).GetData())
+		block, _ := decodeLastBlock(l.readEntry(index))
 		return block.Time, true
 	}
 	if l.baseIndex == 0 {

@@ -63,12 +63,13 @@ func TestWaitForABarrierIsNoOverload(t *testing.T) {
 	runSeeds(t, 4, func(t *testing.T, seed uint64) {
 		g, leader, follower := newGroupWithBarriers(t, seed)
 		delayLogWrites(1300*time.Millisecond, follower)
-		initialLag := leader.proposer.meanApplyLag
 		g.submitNext(leader)
 		g.waitUntil("late block", 3*time.Second, func() bool { return leader.getApplyLag() > maxClientApplyLag })
 		g.expectCode(g.submitNext(leader), "")
-		if lag := leader.proposer.meanApplyLag; lag > initialLag {
-			t.Fatalf("meanApplyLag is %s, expected at most %s", lag, initialLag)
+		g.startLoad(50 * time.Millisecond)
+		g.world.RunFor(10 * time.Second)
+		if _, interval := leader.GetNextTick(); interval != leader.config.BlockInterval.Std() {
+			t.Fatalf("the interval is %s, expected %s", interval, leader.config.BlockInterval.Std())
 		}
 	})
 }

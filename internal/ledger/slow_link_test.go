@@ -46,7 +46,8 @@ func TestFollowerCatchesUpFromTheLogOverASlowLink(t *testing.T) {
 
 func TestKnownIssueQueuedAppendsOfAFormerLeaderDelayTheElection(t *testing.T) {
 	t.Parallel()
-	g := newTestGroup(t, 1, 4, nil)
+	// A longer entry would take an election timeout to transmit.
+	g := newTestGroup(t, 1, 4, func(config *Config) { config.EntrySpan = 100 * time.Millisecond })
 	g.checkConvergence()
 	leader := g.waitForLeader()
 	followers := g.getOthers(leader)

@@ -1,29 +1,23 @@
 package ledger
 
 import (
-	"fmt"
-
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/storage"
 )
 
-// ScanBlocks visits the blocks of a log that was never compacted, committed or not, until visit returns false.
-func ScanBlocks(log storage.Log, visit func(statemachine.Block) bool) error {
+// ScanEntries visits the blocks of each entry of a log that was never compacted, committed or not, until visit returns false.
+func ScanEntries(log storage.Log, visit func([]statemachine.Block) bool) error {
 	var height uint64
 	for index := uint64(1); index <= log.GetLastIndex(); index++ {
 		entries, err := log.Read(index, index+1, maxBlockSize)
 		if err != nil {
 			return err
 		}
-		if len(entries[0].Data) == 0 {
-			continue
+		blocks, _, err := decodeEntry(height, entries[0].Data)
+		if err != nil {
+			return err
 		}
-		height++
-		block := statemachine.Block{Height: height}
-		if _, err := scanBlock(entries[0].Data, &block); err != nil {
-			return fmt.Errorf("block %d: %w", height, err)
-		}
-		if !visit(block) {
+		if height += uint64(len(blocks)); len(blocks) > 0 && !visit(blocks) {
 			break
 		}
 	}

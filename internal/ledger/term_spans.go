@@ -71,17 +71,16 @@ func decodeTermSpans(data []byte) termSpans {
 // isIncludedInSnapshot reports whether snapshotSpans prove that the snapshot has every block that this replica knows
 // to be committed.
 func (r *Replica) isIncludedInSnapshot(snapshotSpans termSpans) bool {
-	spans, height := slices.Clone(r.termSpans), r.applied.height
-	for index := r.applied.index + 1; index <= max(r.hardState.Commit, r.proof.index); index++ {
-		if entry := r.log.readEntry(index); len(entry.GetData()) > 0 {
-			height++
-			block, _ := decodeBlock(height, entry.GetData())
+	spans, cursor := slices.Clone(r.termSpans), r.applied.newBlockCursor()
+	for cursor.index < max(r.hardState.Commit, r.proof.index) {
+		entry := r.log.readEntry(cursor.index + 1)
+		for _, block := range cursor.readBlocks(entry) {
 			spans = spans.addBlock(entry.GetTerm(), block)
 		}
 	}
 	if len(spans) == 0 {
-		return height == 0
+		return cursor.height == 0
 	}
 	last := spans[len(spans)-1]
-	return last.lastHeight == height && snapshotSpans.includesSpan(last)
+	return last.lastHeight == cursor.height && snapshotSpans.includesSpan(last)
 }

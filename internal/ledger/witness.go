@@ -309,14 +309,8 @@ func (p *witnessPoll) offerTransactions(witness *polledWitness, transactions [][
 func (p *witnessPoll) reportLostDelivery(witness *polledWitness) {
 	if report := p.machine.ReportLostDelivery(witness.Ledger, witness.report.deliveries); report != nil {
 		witness.pendingCount++
-		p.includeTransaction(report, func([]byte, *ir.Error) { witness.pendingCount-- })
+		p.replica.proposer.includeOwnTransaction(report, statemachine.Timing{}, func([]byte, *ir.Error) { witness.pendingCount-- })
 	}
-}
-
-// includeTransaction adds a transaction that the machine has made, unless it is nil, to the open block.
-func (p *witnessPoll) includeTransaction(transaction []byte, done func([]byte, *ir.Error)) {
-	// It returns only Admission.Err.
-	_ = p.replica.includeAdmission(statemachine.Admission{Include: transaction}, "", done)
 }
 
 // checkStatements reports a missing block only once the blocks of earlier terms are applied.

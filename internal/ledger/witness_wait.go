@@ -213,7 +213,8 @@ func (p *witnessPoll) advanceWait(witness *polledWitness) {
 		if len(p.wait.overridden) > 0 {
 			p.dismissEvidence(p.wait.overridden...)
 		}
-		r.closeBlock() // The machine records the restart, in case it has lost blocks that no witness has shown.
+		// The machine records the restart, in case it has lost blocks that no witness has shown.
+		r.proposer.closeBlock(r.env.Elapsed(), false)
 		p.restartTime = r.proposer.lastBlockTime
 	}
 	if len(p.wait.skipped) > 0 {
@@ -233,7 +234,7 @@ func (p *witnessPoll) dismissEvidence(witnesses ...*polledWitness) {
 			ids, statements = append(ids, witness.Ledger), append(statements, witness.report.statements...)
 		}
 	}
-	p.includeTransaction(p.machine.DismissEvidence(ids, statements), nil)
+	p.replica.proposer.includeOwnTransaction(p.machine.DismissEvidence(ids, statements), statemachine.Timing{}, nil)
 }
 
 // ListBlockers returns the ledgers for which this replica waits as a restarted leader.

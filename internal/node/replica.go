@@ -18,6 +18,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/gateway"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/ledger/schedule"
 	"github.com/fallowmere/hopgate/internal/linkstate"
 	"github.com/fallowmere/hopgate/internal/metrics"
 	"github.com/fallowmere/hopgate/internal/netdir"
@@ -95,7 +96,7 @@ func (n *node) newReplica(env actor.Environment, record *registry.Ledger, disk s
 	savedTime, awaitsClockSync := n.loadSavedTime()
 	return ledger.NewReplica(env, ledger.Config{
 		Ledger: record.ID, Replicas: current.GetValidators(record.ID).Members,
-		FinalityDelay: record.FinalityDelay, BlockInterval: record.BlockInterval,
+		FinalityDelay: record.FinalityDelay, BlockInterval: record.BlockInterval, TickGroup: schedule.FindGroup(current, record.ID),
 		SavedTime: savedTime, AwaitsClockSync: awaitsClockSync,
 		Disk: disk, Keyring: n.Directory.GetProcessKeyring(n.Name), Verifier: n.signatures, ForceRecovery: n.ForceRecovery,
 		LostReplicas: n.LostReplicas, ConsumeRestorePermit: n.newPermitConsumer(record.Name),

@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"github.com/fallowmere/hopgate/app"
-	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/internal/virtualnet"
 	"github.com/fallowmere/hopgate/internal/wire"
@@ -36,13 +35,20 @@ func Record(seed uint64) (*Result, map[string][]byte, error) {
 	return s.result, files, err
 }
 
-// encodeBlock returns the entry of a recorded log for block, whose application gave digest.
-func encodeBlock(block statemachine.Block, digest ir.Hash) []byte {
-	encoded := wire.AppendUint(wire.AppendUint(digest[:], block.Time), block.ClockStep)
-	encoded = wire.AppendUint(wire.AppendBool(encoded, block.PrecedesService), block.ClockLag)
-	encoded = wire.AppendUint(encoded, len(block.Transactions))
-	for _, transaction := range block.Transactions {
-		encoded = wire.AppendBytes(encoded, transaction)
+// encodeRecord returns the record of a block whose application gave digest. The record of the first block of a log
+// entry has all its blocks, because a replay must prepare them together even if the run ends between them.
+func encodeRecord(prepared preparedBlock, digest ir.Hash) []byte {
+	if prepared.offset > 0 {
+		return digest[:]
+	}
+	encoded := wire.AppendUint(digest[:], len(prepared.entry))
+	for _, block := range prepared.entry {
+		encoded = wire.AppendUint(wire.AppendUint(encoded, block.Time), block.ClockStep)
+		encoded = wire.AppendUint(wire.AppendBool(encoded, block.PrecedesService), block.ClockLag)
+		encoded = wire.AppendUint(wire.AppendBool(encoded, block.IsInterim), len(block.Transactions))
+		for _, transaction := range block.Transactions {
+			encoded = wire.AppendBytes(encoded, transaction)
+		}
 	}
 	return encoded
 }

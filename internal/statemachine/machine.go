@@ -63,11 +63,6 @@ type Admission struct {
 	Err *ir.Error
 	// IsReportPending is set if Machine.FlushReports will return the record of the refusal.
 	IsReportPending bool
-	// DueAt, unless 0, is the block time after which Include is late. The leader may close the block
-	// early for it.
-	DueAt ir.Time
-	// IsDeferrable is set if nobody waits for Include. A block of its own would delay the next one by a block interval.
-	IsDeferrable bool
 	// Timing is that of Include.
 	Timing Timing
 	// EndsBlock is set if later transactions must be subject to Include. The leader closes a regular block with
@@ -112,14 +107,17 @@ type Machine interface {
 	Prepare(blocks ...Block) []any
 	// Apply executes a final block with the value that Prepare returned for it.
 	Apply(block Block, prepared any) Result
-	// GetNextWake returns the earliest block time at which an empty block has work to do, or
+	// GetNextWake returns the earliest block time at which an empty regular block has work to do, or
 	// ir.Never. The leader proposes a block at that time unless one at or after it is pending. If
 	// it is not after the last applied block's time, work is left over, and the leader proposes a
-	// block at every block interval.
+	// block at every subtick.
 	GetNextWake() ir.Time
 	// Endorse returns the digest to sign for statement if the state proves it. A statement that is
 	// endorsed once is true forever.
 	Endorse(statement []byte) (digest ir.Hash, ok bool)
+	// HasRulesV4 reports whether the state has activated rules version 4. Until then a member may run a release that
+	// reads neither interim blocks nor log entries of several blocks, so a leader writes none.
+	HasRulesV4() bool
 	// GetValidators returns the current signing keys.
 	GetValidators() Validators
 	// Query answers an agent's read-only request.

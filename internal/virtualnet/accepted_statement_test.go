@@ -124,7 +124,7 @@ links: [{between: [alpha, beta], protocol: `+protocol+`}]`)
 				n.callAlpha()
 				disks := n.backUpAlpha()
 				n.saveMessage(alpha, "lost")
-				if n.World.RunFor(time.Second); isRestarted {
+				if n.World.RunFor(2 * time.Second); isRestarted { // The delivery is replicated within the span of an entry, 1 s.
 					n.powerOff(n.listReplicas(alpha))
 					n.startAll(n.listReplicas(beta))
 				}

@@ -64,32 +64,50 @@ func replayArchive(t *testing.T, path string, rulesVersion int) {
 	}
 }
 
-func replayLog(open statemachine.Open, log []byte, rulesVersion int) error {
-	store := storage.NewMemoryStore()
-	machine := must(open(store))
-	for height := uint64(1); len(log) > 0; height++ {
-		reader := wire.NewReader(log)
-		expected := reader.Hash()
-		block := statemachine.Block{Height: height, Time: ir.ReadTime(reader), HasRulesV1: rulesVersion == 1}
+// readEntry reads the blocks of a log entry, the first of which has firstHeight.
+func readEntry(reader *wire.Reader, firstHeight uint64, rulesVersion int) []statemachine.Block {
+	blockCount := 1
+	if rulesVersion >= 4 {
+		blockCount = reader.Count(1)
+	}
+	blocks := make([]statemachine.Block, blockCount)
+	for offset := range blocks {
+		block := &blocks[offset]
+		block.Height, block.Time, block.HasRulesV1 = firstHeight+uint64(offset), ir.ReadTime(reader), rulesVersion == 1
 		if rulesVersion >= 2 {
 			block.ClockStep, block.PrecedesService = ir.Duration(reader.Uint()), reader.Bool()
 		}
 		if rulesVersion >= 4 {
-			block.ClockLag = ir.Duration(reader.Uint())
+			block.ClockLag, block.IsInterim = ir.Duration(reader.Uint()), reader.Bool()
 		}
 		for range reader.Count(1) {
 			block.Transactions = append(block.Transactions, reader.Blob())
 		}
-		if log = reader.Rest(); reader.Err() != nil {
+	}
+	return blocks
+}
+
+func replayLog(open statemachine.Open, log []byte, rulesVersion int) error {
+	store, reader := storage.NewMemoryStore(), wire.NewReader(log)
+	machine := must(open(store))
+	var blocks []statemachine.Block
+	var values []any
+	for height, reopenedHeight := uint64(1), uint64(0); reader.Remaining() > 0; height++ {
+		expected := reader.Hash()
+		if len(blocks) == 0 {
+			blocks = readEntry(reader, height, rulesVersion)
+			values = machine.Prepare(blocks...)
+		}
+		if reader.Err() != nil {
 			return reader.Err()
 		}
-		if result := machine.Apply(block, machine.Prepare(block)[0]); result.Digest != expected {
+		if result := machine.Apply(blocks[0], values[0]); result.Digest != expected {
 			return fmt.Errorf("height %d has the digest %s, expected %s; its responses are %q",
 				height, result.Digest, expected, result.Responses)
 		}
-		if height%reopenInterval == 0 {
+		if blocks, values = blocks[1:], values[1:]; len(blocks) == 0 && height >= reopenedHeight+reopenInterval {
 			machine.Save()
-			machine = must(open(store))
+			machine, reopenedHeight = must(open(store)), height
 		}
 	}
 	return nil

@@ -1,0 +1,107 @@
+package ledger
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/fallowmere/hopgate/internal/ledger/schedule"
+	"github.com/fallowmere/hopgate/internal/statemachine"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// blockPlan is the next block of a leader. Nothing observes a block before its entry is replicated, so it needs
+// no timer of its own: the first event at or after closeAt closes it with that time, before any admission.
+type blockPlan struct {
+	// closeAt is a monotonic time, and not before the admission of any open transaction or the start of the term.
+	closeAt   time.Duration
+	isInterim bool
+}
+
+// machineWake is the machine's GetNextWake after the block with the time readAt.
+type machineWake struct {
+	dueAt, readAt ir.Time
+	// regularWork is the Result.Work of the last applied regular block.
+	regularWork int
+}
+
+func (w *machineWake) isWorkLeftOver() bool { return w.dueAt <= w.readAt && w.readAt > 0 }
+
+// estimateOwnWork returns what a regular block is expected to add to the work of its transactions.
+func (w *machineWake) estimateOwnWork() int {
+	if w.isWorkLeftOver() {
+		return w.regularWork
+	}
+	return 0
+}
+
+// updateWake follows the Apply of block. GetNextWake scans the machine's timers, so an interim block skips it if a
+// regular one is pending.
+func (p *proposer) updateWake(block *statemachine.Block, work int) {
+	if !block.IsInterim {
+		p.wake.regularWork = work
+	}
+	if !block.IsInterim || p.lastRegularTime <= block.Time {
+		p.wake.dueAt, p.wake.readAt = p.replica.machine.GetNextWake(), block.Time
+	}
+}
+
+// planBlock chooses the next block as of the monotonic time now.
+func (p *proposer) planBlock(now time.Duration) {
+	deadlines := p.openBlock.getDeadlines()
+	// A leader that was stalled makes one block for the timers, not one for each tick that it missed.
+	deadlines.Regular = min(deadlines.Regular, max(p.getEmptyBlockDeadline(), p.replica.env.Elapsed()))
+	closeAt, isInterim := p.scheduler.ChooseBlock(deadlines, now)
+	p.plan = blockPlan{closeAt: max(closeAt, now), isInterim: isInterim}
+}
+
+func (p *proposer) closeDueBlocks(now time.Duration) {
+	for plan := p.plan; plan.closeAt <= now; plan = p.plan {
+		p.closeBlock(plan.closeAt, plan.isInterim)
+		p.planBlock(plan.closeAt)
+	}
+}
+
+// advanceBlockTimer closes and replicates the blocks that are due, and sets the timer for the next ones.
+func (p *proposer) advanceBlockTimer() {
+	r := p.replica
+	p.closeDueBlocks(r.env.Elapsed())
+	// Block times are rounded up, so small corrections of the clock leave a tick's time unchanged.
+	phase := schedule.GetPhase(r.config.TickGroup, r.config.BlockInterval.Std()) - time.Millisecond/4
+	p.scheduler.SetOrigin(phase - r.config.FinalityDelay.Std() - r.clock.stampOffset)
+	p.planBlock(r.env.Elapsed())
+	p.closeDueBlocks(r.env.Elapsed())
+	if p.openEntry.getDeadline(never, 0) <= r.env.Elapsed() {
+		p.replicateBlocks()
+	}
+	entryDeadline := p.openEntry.getDeadline(p.plan.closeAt, r.config.EntrySpan)
+	r.setDeadline(&p.timer, min(entryDeadline, p.getEmptyBlockDeadline(), cmp.Or(p.reportsDueAt, never)), nil)
+}
+
+// getEmptyBlockDeadline returns the monotonic time of the next regular block that needs no transaction.
+func (p *proposer) getEmptyBlockDeadline() time.Duration {
+	switch r := p.replica; {
+	case p.witnesses.isCheckingTime() || r.awaitsWitnessTime():
+	case r.clock.hasUnsavedStep || p.witnesses.needsServiceBlock() || p.witnesses.hasUnannouncedMember():
+		return p.scheduler.GetContinuationDeadline()
+	case p.witnesses.isWaiting():
+	case p.wake.isWorkLeftOver():
+		// More blocks do not help a replica that cannot keep up with them.
+		if r.getApplyLag() > maxClientApplyLag {
+			return never
+		}
+		return p.scheduler.GetContinuationDeadline()
+	case p.wake.dueAt > p.lastRegularTime || p.lastBlockTime == 0:
+		return p.scheduler.GetTimerDeadline(r.toDeadline(toClockValue(p.wake.dueAt)))
+	}
+	return never
+}
+
+// GetNextTick returns the time until a leader's next block for new messages, and between such blocks. Both
+// are 0 on any other replica.
+func (r *Replica) GetNextTick() (delay, interval time.Duration) {
+	if !r.proposer.isActive {
+		return 0, 0
+	}
+	scheduler, now := &r.proposer.scheduler, r.env.Elapsed()
+	return scheduler.GetNextTick(now) - now, scheduler.GetInterval()
+}
