@@ -26,6 +26,8 @@ type adversary struct {
 	captured []*ir.Delivery
 	// conflictingLinks got an authentic checkpoint that may contradict a genuine one, which freezes a light client.
 	conflictingLinks []ir.LinkID
+	// coverAttackCount is the number of running faults in which every hub attacks the covers.
+	coverAttackCount int
 	// corruptedDigests are of genuine messages that a hub has forwarded with invalid signatures.
 	corruptedDigests []ir.Hash
 }
@@ -70,15 +72,13 @@ func (s *simulation) filterFrame(_, _ string, frame []byte) bool {
 	case slices.Contains(a.haltedLedgers, sender), a.areAlternatesHalted && s.isAlternate(delivery.Link):
 		return false
 	case slices.Contains(a.forgingHubs, sender) && s.drawChance(70):
-		if s.drawChance(50) {
-			s.attackCovers(delivery)
-		} else {
-			s.submitAttack(delivery, true)
-		}
+		s.submitAttack(delivery, true)
 	case slices.Contains(a.droppingHubs, sender) && s.drawChance(70):
 		s.rewriteBatch(delivery)
 	case slices.Contains(a.lyingRelayers, sender):
 		return s.relayDishonestly(delivery)
+	case a.coverAttackCount > 0:
+		s.attackCovers(delivery)
 	}
 	return true
 }

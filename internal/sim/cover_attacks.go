@@ -11,6 +11,15 @@ import (
 	"github.com/fallowmere/hopgate/verifier"
 )
 
+// maxCorruptedPacketCount bounds the packets of one attack, because checkCoveredProofs verifies a proof of each.
+const maxCorruptedPacketCount = 8
+
+func (s *simulation) startCoverAttacks() bool {
+	s.adversary.coverAttackCount++
+	s.World.After(s.drawDuration(maxFaultDuration), func() { s.adversary.coverAttackCount-- })
+	return true
+}
+
 // editPacket returns a copy of packet after edit, with its hashes recomputed.
 func (s *simulation) editPacket(packet *ir.Packet, edit func(*ir.RawBundle)) *ir.Packet {
 	bundle := ir.NewRawBundle([]*ir.Packet{packet})
@@ -28,26 +37,29 @@ func (s *simulation) corruptHop(packet *ir.Packet) *ir.Packet {
 	})
 }
 
-// attackCovers replaces delivery with an authentic batch that has two records of each upstream hop of a packet, so
-// that the last record is the anchor of the first.
+// attackCovers replaces delivery with an authentic batch that has corrupted or forged upstream hops. Most have a second
+// record of the same hop after them, which is their anchor.
 func (s *simulation) attackCovers(delivery *ir.Delivery) {
 	candidates := s.listFinalTransitPackets(delivery)
 	if len(candidates) == 0 {
 		return
 	}
-	genuine := drawElement(s, candidates...)
+	candidates = drawPermutation(s, candidates)[:min(len(candidates), maxCorruptedPacketCount)]
+	genuine := candidates[0]
 	alterPayload := func(bundle *ir.RawBundle) { bundle.Packets[0].Payload = append(slices.Clip(genuine.Payload), '!') }
 	var packets []*ir.Packet
 	name := drawElement(s, "corrupted_covered_hop", "corrupted_hops", "forged_covered_hop", "forged_predecessor", "forged_run")
 	switch name {
 	case "corrupted_covered_hop":
-		packets = []*ir.Packet{s.corruptHop(genuine), genuine}
+		// The anchors' packets are refused, so none replaces a corrupted one that waits.
+		for _, packet := range candidates {
+			packets = append(packets, s.corruptHop(packet), s.editPacket(packet, func(bundle *ir.RawBundle) {
+				bundle.Hops[len(bundle.Hops)-1].ReceivedAt++
+			}))
+		}
 	case "corrupted_hops": // Only a later batch of the same log entry can cover them.
-		for _, packet := range s.decodePackets(delivery) {
-			if len(packet.Hops()) > 0 && len(packet.Hops())+1 == packet.Attempt.Path.Len() {
-				packet = s.corruptHop(packet)
-			}
-			packets = append(packets, packet)
+		for _, packet := range candidates {
+			packets = append(packets, s.corruptHop(packet))
 		}
 	case "forged_covered_hop":
 		packets = []*ir.Packet{s.editPacket(genuine, alterPayload), genuine}
