@@ -27,7 +27,7 @@ So a wrong step of all clocks moves nothing unless some ledger gets ahead in ano
 
 | Way | Guard |
 |---|---|
-| `accept-clock`, `skip-witness --clock-only` | The operator has declared those clocks right |
+| `accept-clock`, or `skip-witness` after a reboot | The operator has declared those clocks right |
 | A reboot | The ledger waits while it is ahead of a witness, and its unchecked time is not followed |
 | `ledger add` | There was none, which is why this rule was rejected before. A ledger without a block now checks its time as after a reboot, if the registry has a revision. Without a link it asks the sequencer |
 | Clocks that differ at genesis | None. A neighbour follows only if its own clocks then make the same error |
@@ -46,3 +46,5 @@ Refusing small backward steps would remove one way to fall behind, and not the o
 ## Changed tests
 
 The tests that required the refusal now require the time after the step. The restore tests that need a ledger which stays behind hide the witness's time from the start; their assertions are unchanged.
+
+The simulator's `block_time` took the step for a gain, in seeds where a ledger had rebooted behind. It now permits a step of at least 1 s that ends at true time.
