@@ -1,9 +1,11 @@
 package ledger
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/ledger/clientwire"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 )
 
@@ -32,4 +34,24 @@ func TestAgentThatWaitsForNothingGetsNoKeepAliveAndFindsTheNextLeader(t *testing
 		g.world.Filter = nil
 		g.expectCode(g.query(agent, g.confirmed[0]), "")
 	})
+}
+
+func TestAgentSubscribesAgainWhenTheReplicaThatItAskedAnnouncesItsLeadership(t *testing.T) {
+	g := newTestGroup(t, 1, 5, nil)
+	agent := g.startAgent()
+	var target string
+	subscriptionCount := 0
+	g.world.Filter = func(from, to string, frame []byte) bool {
+		if from == "agent" && clientwire.Kind(frame[0]) == clientwire.KindSubscribe {
+			target, subscriptionCount = to, subscriptionCount+1
+		}
+		return from != "agent" // A replica that does not lead yet keeps no subscription either.
+	}
+	g.subscribe(agent)
+	g.world.RunFor(time.Millisecond)
+	announcement := clientwire.Status{Term: 2, Leader: uint64(slices.Index(g.config.Replicas, target)) + 1}
+	g.world.Post("agent", func() { agent.Receive(target, announcement.Encode()) })
+	if g.world.RunFor(time.Millisecond); subscriptionCount != 2 {
+		t.Errorf("the agent has sent %d subscriptions, expected one before and one after the announcement", subscriptionCount)
+	}
 }

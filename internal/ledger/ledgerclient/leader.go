@@ -198,16 +198,14 @@ func (c *Client) scheduleRelease() {
 }
 
 func (c *Client) adoptLeader(leaderIndex int, proxy string, term uint64) {
-	isOtherRoute := leaderIndex != c.target || proxy != "" || c.proxy != ""
 	c.target, c.proxy, c.term, c.hasLeader = leaderIndex, proxy, term, true
 	c.attemptCount = 0
 	c.silentTickCount = 0
 	c.hasFollowedHint = false
 	c.scheduleRelease()
 	if c.timer != nil {
-		if isOtherRoute {
-			c.sendSubscription()
-		}
+		// A new leader also sends its status unasked, without having the subscription.
+		c.sendSubscription()
 		c.scheduleTick()
 	}
 	for _, pending := range c.requests {
