@@ -51,6 +51,18 @@ func TestWindowsOverlapWhetherLongOrShorterThanFinality(t *testing.T) {
 	}
 }
 
+func TestWindowStartsWhenTheSendersBlockIsFinal(t *testing.T) {
+	const window, maxOverhead = 400 * time.Millisecond, 30 * time.Millisecond
+	f := newFixture(t, optimistic.Name, ir.Duration(window.Milliseconds()))
+	for index := range uint64(5) {
+		f.sendWithTimeout(0)
+		f.waitUntil(2*finalityDelay+window+maxOverhead, "the message executes", func() bool {
+			return f.getOverview(destination).Totals.Executed > index
+		})
+		f.World.RunFor(5 * time.Second)
+	}
+}
+
 func TestStandbyProposerTakesOverAndYields(t *testing.T) {
 	f := newFixture(t, optimistic.Name, ir.Second)
 	proposers := f.profile.KeySets[optimistic.RoleProposer].Members

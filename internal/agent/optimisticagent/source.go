@@ -20,7 +20,7 @@ const (
 	// A claim that is missing or challenged is polled four times per window, within these limits.
 	minClaimPollInterval = 50 * time.Millisecond
 	maxClaimPollInterval = time.Second
-	// estimatePeriod is how long after a claim is final its leader may still report the maturity
+	// estimatePeriod is how long after a claim is final a leader below rules version 4 may still report the maturity
 	// that it estimated at admission, which is later than the real one.
 	estimatePeriod = ir.Second
 )
@@ -88,7 +88,8 @@ func (l *sourceLink) queryClaims() {
 func (l *sourceLink) isEstimate(status optimistic.Status) bool {
 	profile, now := l.getProfile(), l.receiver.GetBlockTime()
 	postedAt := status.MaturesAt.Add(-profile.Link.ChallengeWindow)
-	return now >= postedAt.Add(-estimatePeriod) && now < postedAt.Add(profile.To.FinalityDelay+estimatePeriod) &&
+	return !profile.To.HasRulesV4() &&
+		now >= postedAt.Add(-estimatePeriod) && now < postedAt.Add(profile.To.FinalityDelay+estimatePeriod) &&
 		status.MaturesAt.Sub(now).Std() > l.getPollInterval()+2*signatureLead
 }
 

@@ -123,7 +123,7 @@ func (c *Controller) Admit(encoded []byte, now ir.Time) statemachine.Admission {
 		case *ir.SkipTransaction:
 			err = cmp.Or(c.parts.Links.CheckOutboxStart(transaction.Start, now), c.checkPause(transaction.Start.Link))
 		case *ir.ProtocolTransaction:
-			err = c.admitLinkChange(transaction.Link, prepared.LinkChange, now)
+			err = c.admitLinkChange(transaction.Link, prepared.LinkChange, now, timing.IsImmediate)
 		case *ir.CheckpointTransaction:
 			if err = c.parts.Witness.AdmitCheckpoint(transaction); err == nil {
 				return statemachine.Admission{Include: encoded, Timing: timing}

@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// speculationMargin is added to the time of an admitted transaction, to stay at or after the
-	// time of its block. A window then never ends earlier in the leader's view than in Apply.
-	// It covers the default block interval, 50 ms, which is 0 in the registry, and the largest stretch, 110 ms.
+	// speculationMargin is added to the time of an admitted transaction that gets no block at once, to stay at or
+	// after the time of its block. A window then does not end earlier in the leader's view than in Apply.
+	// It covers twice the default block interval, which is 0 in the registry.
 	speculationMargin ir.Duration = 160
 	// speculationLifetime bounds how long an overlay hides later changes of the final state.
 	speculationLifetime = ir.Second
@@ -55,9 +55,14 @@ func (c *Controller) speculate(id ir.LinkID, now ir.Time) *protocol.Link {
 	return view
 }
 
-func (c *Controller) admitLinkChange(id ir.LinkID, change protocol.Transaction, now ir.Time) *ir.Error {
+// admitLinkChange adds change to the view. isImmediate says that its block has the time now.
+func (c *Controller) admitLinkChange(
+	id ir.LinkID, change protocol.Transaction, now ir.Time, isImmediate bool,
+) *ir.Error {
 	view := c.speculate(id, now)
-	view.Now = now.Add(speculationMargin + c.parts.Block.Ledger.BlockInterval)
+	if !isImmediate {
+		view.Now = now.Add(speculationMargin + c.parts.Block.Ledger.BlockInterval)
+	}
 	if err := change.Execute(view); err != nil {
 		return err
 	}
