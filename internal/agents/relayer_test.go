@@ -61,7 +61,8 @@ func TestStandbyTakesOverAndYields(t *testing.T) {
 		f.send(2 * time.Second)
 		f.waitForExecution(time.Second)
 		// The standby may be the destination's own relayer, which submits a cursor every five seconds.
-		if f.submissions[standby] > 1 || f.submissions[primary] < 40 {
+		tickCount := int(2 * ir.Second / registry.DefaultBlockInterval)
+		if f.submissions[standby] > 1 || f.submissions[primary] < tickCount {
 			t.Errorf("submissions after the primary's return: %v", f.submissions)
 		}
 	})

@@ -67,13 +67,14 @@ func TestOptimisticAgentsThatNobodyWaitsForGetFewWrites(t *testing.T) {
 	f.send(8 * time.Second)
 	writes := f.recordWrites()
 	f.send(10 * time.Second)
+	// A deferred topic takes 25 writes. A watcher adds a status and a reply for each of its 20 ticks, and 5 polls.
 	for counted, maxCount := range map[direction]int{
 		{f.profile.From.Relayers[0], watcher}: 25,
-		{leader, watcher}:                     55,
+		{leader, watcher}:                     70,
 		{leader, proposers[1]}:                55,
 	} {
 		if count := len(writes[counted]); count == 0 || count > maxCount {
-			t.Errorf("%v has %d writes for 200 checkpoints, expected 1 to %d", counted, count, maxCount)
+			t.Errorf("%v has %d writes for over 140 checkpoints, expected 1 to %d", counted, count, maxCount)
 		}
 	}
 	f.waitForExecution(time.Second)
