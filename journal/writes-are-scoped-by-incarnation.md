@@ -35,15 +35,18 @@ After a restore, free-text keys without such a value, and all writes of earlier 
 as it did before for keys.
 
 The first version also admitted, from then on, an unscoped transaction that was signed before the restore. A paused program of 635ed7f, and a paused `send` with a free-text key,
-resent theirs and had it executed twice; 635ed7f refused both. Telling the operator to restart such programs was no fix. The ledger now keeps that release's check after
+resent theirs and had it executed twice; 635ed7f refused both. Telling the operator to restart such programs was no fix. The second version kept that release's check after
 the reconciliation: `valid_until` must be more than an SDK's validity after the restore's block time. It only refuses, and never a scoped transaction. Its cost is that a client of an
 earlier SDK whose clock is behind waits for that offset, as before. The time of the reconciliation would also cover a ledger whose clocks were behind at the restore, but needs a
 record per client, and would refuse a write that is signed just after it.
 
 That check is a date again, and slow clocks at the restore defeat it. So the SDKs now scope free-text keys too, and set `earlier_key`: the ledger then requires both the current
-incarnation and the reconciliation. Under rules version 4 they send no unscoped transaction. For an earlier SDK there is no such fix. Its resend and its new write have
-the same fields, and differ only in `valid_until`, which a lost block's time may have set to any value. Refusing those SDKs for good after a restore would be sound, but an operator
-could then not bring an old program back during an incident, so that case is a limit.
+incarnation and the reconciliation. Under rules version 4 they send no unscoped transaction.
+
+An earlier SDK's resend and its new write have the same fields, and differ only in `valid_until`, which a lost block's time may have set to any value. That was first declared a limit,
+because the only sound rule seemed to be refusing those SDKs for good. But they also differ in the signing key, if the operator changes it. The ledger now records each client's key at the restore,
+and refuses its unscoped transactions until `client rotate` has replaced that key. That replaces the date check, and a slow client no longer waits. It costs a new bundle for each such client,
+whose programs had to be restarted anyway if the clocks were in doubt.
 
 The dated rules stay in `key_time.go`, for logs and restores of rules version 3. Free text after 24 hours has no fix.
 

@@ -76,18 +76,29 @@ func TestEarlierKeyNeedsAReconciliationAndTheCurrentIncarnation(t *testing.T) {
 	}
 }
 
-func TestUnscopedTransactionIsRefusedUntilItsSenderIsReconciled(t *testing.T) {
+func (f *fixture) rotateClient(name string) {
+	f.Revise(registry.Records{Clients: []registry.Client{f.RotateClient(name)}})
+	f.Run(ir.Second)
+}
+
+func TestUnscopedTransactionIsRefusedUntilItsSenderIsRotatedAndReconciled(t *testing.T) {
 	f, call := newFixture(t), &ir.Call{Application: "script"}
+	f.rotateClient("user") // A lost block may have a signature of this key too.
 	f.restoreAlpha()
 	f.Now = f.Now.Add(100 * ir.Hour)
 	unscoped := []ir.ClientTransaction{
 		{Sender: "user"}, {Sender: "user", KeyCreatedAt: ir.UnknownKeyTime}, {Sender: "user", KeyCreatedAt: f.Now},
 	}
-	for _, transaction := range unscoped {
-		refusal := f.submitFirstTransaction(transaction, call)
-		expectCode(t, refusal, ir.CodeRolledBack)
-		expectEqual(t, "the remedy in "+refusal.Detail, strings.Contains(refusal.Detail, "--keys --sender user"), true)
+	expectRemedy := func(remedy string) {
+		for _, transaction := range unscoped {
+			refusal := f.submitFirstTransaction(transaction, call)
+			expectCode(t, refusal, ir.CodeRolledBack)
+			expectEqual(t, "the remedy in "+refusal.Detail, strings.Contains(refusal.Detail, remedy), true)
+		}
 	}
+	expectRemedy("client rotate user")
+	f.rotateClient("user")
+	expectRemedy("reconcile and run `hopgate ledger reconcile alpha --keys --sender user`")
 	f.alpha.Execute(&ir.Reconcile{Sender: "user", Keys: true})
 	for _, transaction := range unscoped {
 		expectEqual(t, "the refusal after the reconciliation", f.submitFirstTransaction(transaction, call), nil)
@@ -98,15 +109,22 @@ func TestUnscopedTransactionIsRefusedUntilItsSenderIsReconciled(t *testing.T) {
 // An SDK resends an unanswered transaction by itself, so its sender cannot promise that there is none.
 func TestReconciliationDoesNotAdmitATransactionThatWasSignedBeforeTheRestore(t *testing.T) {
 	f, call := newFixture(t), &ir.Call{Application: "script"}
-	signedAt := f.Now
 	f.reviseLedger(alpha, func(ledger *registry.Ledger) { ledger.Incarnation++ })
 	f.alpha.Execute(&ir.Reconcile{Keys: true})
-	for _, keyCreatedAt := range []ir.Time{0, ir.UnknownKeyTime, signedAt} {
-		transaction := ir.ClientTransaction{KeyCreatedAt: keyCreatedAt, ValidUntil: signedAt.Add(ir.DefaultValidity)}
+	var resent [][]byte
+	for _, keyCreatedAt := range []ir.Time{0, ir.UnknownKeyTime, f.Now} {
+		transaction := ir.ClientTransaction{
+			Producer: f.alpha.NewProducer(), Sequence: 1, KeyCreatedAt: keyCreatedAt, ValidUntil: f.Now.Add(2 * ir.DefaultValidity),
+			Operations: []ir.Operation{call},
+		}
 		expectCode(t, f.submitFirstTransaction(transaction, call), ir.CodeRolledBack)
-		transaction.ValidUntil = f.Now.Add(ir.DefaultValidity)
-		expectEqual(t, "the refusal of a new transaction", f.submitFirstTransaction(transaction, call), nil)
+		resent = append(resent, f.alpha.Sign(transaction))
 	}
+	f.rotateClient("admin")
+	for _, signed := range resent {
+		expectCode(t, f.alpha.Submit(signed, nil), ir.CodeInvalidSignature)
+	}
+	expectEqual(t, "the refusal of a new transaction", f.submitFirstTransaction(ir.ClientTransaction{}, call), nil)
 }
 
 func TestReconciliationDoesNotAdmitAnUnscopedProducerOfTheLostBlocks(t *testing.T) {
@@ -115,7 +133,7 @@ func TestReconciliationDoesNotAdmitAnUnscopedProducerOfTheLostBlocks(t *testing.
 	f.alpha.Execute(&ir.Reconcile{Keys: true})
 	continued := ir.ClientTransaction{Producer: f.alpha.NewProducer(), Sequence: 8, Acknowledged: 7}
 	expectCode(t, f.alpha.Submit(f.alpha.Sign(continued), nil), ir.CodeRolledBack)
-	f.Now = f.Now.Add(ir.MaxValidity + ir.ProducerRetention) // An idle producer is forgotten, and may continue.
+	f.rotateClient("admin") // An idle producer is forgotten, and may continue.
 	expectCode(t, f.alpha.Submit(f.alpha.Sign(continued), nil), "")
 }
 

@@ -222,6 +222,15 @@ func (n *Network) SignRevision(changes registry.Records) *ir.RevisionTransaction
 	return &ir.RevisionTransaction{Revision: signed}
 }
 
+// RotateClient returns the record of the client called name with a new key, with which Sign signs from now on.
+func (n *Network) RotateClient(name string) registry.Client {
+	rotated := *n.Registry.GetClient(name)
+	key := signature.NewPrivateKey(ir.HashForRole("test key", rotated.Key))
+	n.built.ClientKeys[name], rotated.Key = key, key.Public()
+	rotated.Generation++
+	return rotated
+}
+
 // GetOperatorKeys returns the keys that sign revisions and fences.
 func (n *Network) GetOperatorKeys() ir.Keyring { return n.built.OperatorKeys }
 

@@ -70,3 +70,12 @@ func (t *Tracker) checkUnknownKey(transaction *ir.ClientTransaction, now ir.Time
 		"idempotency key; give a newer key's creation time, or reconcile and run "+
 		"`hopgate ledger reconcile %[1]s --keys`", t.block.Ledger.Name, restoredAt.Std().UTC())
 }
+
+// checkValidUntil refuses a transaction that expires no later than one that was signed at the restore, at limit.
+func (t *Tracker) checkValidUntil(transaction *ir.ClientTransaction, limit ir.Time) *ir.Error {
+	if transaction.ValidUntil > limit {
+		return nil
+	}
+	return ir.Errorf(ir.CodeRolledBack, "the transaction may precede the restore of %s, and a lost block may "+
+		"have applied it; reconcile it and sign a new one, with valid_until above %d", t.block.Ledger.Name, limit)
+}

@@ -44,14 +44,17 @@ func (t *Tracker) CheckLostTransaction(transaction *ir.ClientTransaction, now ir
 		if transaction.Acknowledged == 0 {
 			return t.checkTransactionDate(transaction, now)
 		}
+	case !transaction.IsScoped && t.hasKeyOfRestore(transaction.Sender):
+		// Only the signing key tells such an SDK's new write from one that it resends by itself.
+		return ir.Errorf(ir.CodeRolledBack, "%[1]s was restored, and a lost block may have applied this write, whose "+
+			"SDK names no incarnation; use a current SDK, or run `hopgate client rotate %[2]s`, reconcile, run "+
+			"`hopgate ledger reconcile %[1]s --keys --sender %[2]s`, and restart the program with the new keys",
+			t.block.Ledger.Name, transaction.Sender)
 	case restore.Unreconciled.Keys[transaction.Sender]:
 		return ir.Errorf(ir.CodeRolledBack, "%[1]s was restored, and a lost block may have applied this write, whose "+
 			"idempotency key or SDK names no incarnation; use a generated key and a current SDK, or reconcile and run "+
 			"`hopgate ledger reconcile %[1]s --keys --sender %[2]s`", t.block.Ledger.Name, transaction.Sender)
-	case transaction.Acknowledged == 0:
-		// A reconciliation does not cover what an SDK still resends by itself.
-		return t.checkValidUntil(transaction, restore.Time.Add(ir.DefaultValidity))
-	case !restore.isRecent(now):
+	default:
 		return nil
 	}
 	return ir.Errorf(ir.CodeRolledBack,
@@ -64,11 +67,8 @@ func (t *Tracker) refusesUnknownKeys(sender string, now ir.Time) bool {
 	return t.state.Unreconciled.Keys[sender] && (t.state.IsScoped || t.state.isRecent(now))
 }
 
-// checkValidUntil refuses a transaction that expires no later than one that was signed at the restore, at limit.
-func (t *Tracker) checkValidUntil(transaction *ir.ClientTransaction, limit ir.Time) *ir.Error {
-	if transaction.ValidUntil > limit {
-		return nil
-	}
-	return ir.Errorf(ir.CodeRolledBack, "the transaction may precede the restore of %s, and a lost block may "+
-		"have applied it; reconcile it and sign a new one, with valid_until above %d", t.block.Ledger.Name, limit)
+// hasKeyOfRestore reports whether sender still has the key with which it may have signed for a lost block.
+func (t *Tracker) hasKeyOfRestore(sender string) bool {
+	client := t.block.Registry.GetClient(sender)
+	return client == nil || client.Key == t.state.ClientKeys[sender]
 }

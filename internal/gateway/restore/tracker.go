@@ -38,6 +38,8 @@ type State struct {
 	// UnknownRanges includes those of earlier restores.
 	UnknownRanges []inspect.SequenceRange
 	Unreconciled  unreconciledOwners `json:",omitzero"`
+	// ClientKeys maps each client to its key at a restore with IsScoped. No lost block has a signature of a later key.
+	ClientKeys map[string]ir.PublicKey `json:",omitempty"`
 }
 
 // Tracker changes a State, and tells the other parts what the last restore means for them.
@@ -65,6 +67,12 @@ func (t *Tracker) EndIncarnation(next *registry.Registry, clockLag ir.Duration) 
 		}
 	}
 	t.state.Unreconciled = newUnreconciledOwners(next)
+	if t.state.IsScoped {
+		t.state.ClientKeys = map[string]ir.PublicKey{}
+		for _, client := range next.Records().Clients {
+			t.state.ClientKeys[client.Name] = client.Key
+		}
+	}
 }
 
 // StartIncarnation renumbers the applications' queues and the logs, so that a reader's cursor into the lost blocks is
