@@ -62,4 +62,7 @@ the sender of a reused ID gets no foreign verdict (`TestLostBatchThatStopsNoLedg
 
 **What stays.** A batch that is forged during the outage keeps the ledger waiting, or stops it if that witness was skipped or was cut off for the last 2 s of the wait.
 
+A light client's batch still stops its sender, and a revocation does not end that. Two of 600 seeds reach it, with stolen validator keys and with a hub whose validators lie.
+The promise excludes both, and dropping that evidence too would lose true detections. So `false_stop` exempts a batch of the ledger's own validators, and no committee's.
+
 **Changed tests.** Those of the dismissal now forge with the validators' keys, and their outage lasts 5 s.

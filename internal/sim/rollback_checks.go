@@ -210,8 +210,8 @@ func (s *simulation) checkRepeat(l *ledgerState, action string, id ir.MessageID,
 	return true
 }
 
-// checkStop requires that a stopped ledger has lost blocks and is not restored, or that its validators' keys are
-// stolen and not revoked.
+// checkStop requires that a stopped ledger has lost blocks and is not restored, that its validators' keys are
+// stolen and not revoked, or that its own validators have signed a forged batch around its restart.
 func (s *simulation) checkStop(machine *monitoredMachine) {
 	l, r, t := machine.ledger, s.rollback, s.theft
 	switch err := machine.CheckRollback(); {
@@ -219,6 +219,8 @@ func (s *simulation) checkStop(machine *monitoredMachine) {
 	case r.hasHappened(l) && len(r.lostBlocks) > 0 && !l.hasRevision(r.restoreRevision):
 	case t.hasValidatorKeys(l) && !l.hasRevision(t.revocationRevision):
 		s.count("theft/blocks_of_stopped_ledger")
+	case machine.GetStoppingWitness() != 0 && l.forged.explainsRefusal(err) && !t.hasCommitteeKeys(l):
+		s.count("theft/blocks_of_ledger_stopped_by_forged_batch")
 	default:
 		s.fail(CheckFalseStop, "%s lost no block of its incarnation, and has no stolen keys in force: %v", l.name, err)
 	}

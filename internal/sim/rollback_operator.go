@@ -25,6 +25,7 @@ func (s *simulation) skipWitnesses() {
 				continue
 			}
 			s.announceRestore(l, name)
+			s.dismissStoppingWitness(l, name)
 			for _, blocker := range replica.ListBlockers() {
 				if reason := s.selectSkip(l, replica, blocker); reason != "" {
 					s.logger.Info("a witness is skipped", "ledger", l.name, "witness", blocker.Ledger, "reason", reason)
@@ -35,6 +36,17 @@ func (s *simulation) skipWitnesses() {
 		}
 	}
 	s.World.After(skipInterval, s.skipWitnesses)
+}
+
+// dismissStoppingWitness is the remedy for a ledger that has its current disks, and that a witness's batch has stopped.
+func (s *simulation) dismissStoppingWitness(l *ledgerState, name string) {
+	r, replica := s.rollback, s.GetReplica(name)
+	machine, isServing := replica.Peek().(*monitoredMachine)
+	if !isServing || machine.GetStoppingWitness() == 0 || r.hasHappened(l) && !l.hasRevision(r.restoreRevision) {
+		return
+	}
+	witness := machine.GetStoppingWitness()
+	s.World.Post(name, func() { replica.SkipWitnesses([]ir.LedgerID{witness}) })
 }
 
 // announceRestore sends the replica of l called name the request that `ledger restore` repeats until every other

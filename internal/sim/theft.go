@@ -42,6 +42,10 @@ func (t *theft) hasValidatorKeys(l *ledgerState) bool {
 	return t != nil && t.ledger == l && !t.isCommittee
 }
 
+func (t *theft) hasCommitteeKeys(l *ledgerState) bool {
+	return t != nil && t.ledger == l && t.isCommittee
+}
+
 // runTheft attacks with stolen keys during a phase, revokes them, and reports whether the streams work again.
 func (s *simulation) runTheft() bool {
 	s.stealKeys(s.getLedger(drawElement(s, s.workload.flows...)[0]))
