@@ -52,6 +52,8 @@ type Load struct {
 	DrawPayloadSize func(*rand.Rand) int
 	// ChannelCount, if set, makes the ordered messages use that many channels in turn. Loads share their channels.
 	ChannelCount uint16
+	// Slack, if set, makes each message's timeout its floor plus Slack.
+	Slack time.Duration
 }
 
 func (l *Load) getEquivalentRate() float64 {
@@ -76,6 +78,9 @@ func (w *loadWorkload) drawNext(runID uint64) bool {
 	next.offset, next.loadIndex, next.client = next.offset+w.Start, w.index, w.Client
 	if w.DrawPayloadSize != nil {
 		next.payloadSize = w.DrawPayloadSize(w.poisson.random)
+	}
+	if w.Slack > 0 && err == nil {
+		next.timeout = next.route.floor + w.Slack
 	}
 	if next.ordered && w.ChannelCount > 0 {
 		w.lastChannel = w.lastChannel%w.ChannelCount + 1

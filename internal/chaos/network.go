@@ -134,6 +134,21 @@ func (i *Injector) ThrottleDisks(ctx context.Context, processes []string, bytesP
 	return i.startFileFault(ctx, "throttle", processes, i.directory.GetDiskRatePath, strconv.Itoa(bytesPerSecond))
 }
 
+// DegradeLedger makes the ledger's replicas drop lossRate of the frames from other processes, and limits the rest to
+// bytesPerSecond per replica unless that is 0.
+func (i *Injector) DegradeLedger(ctx context.Context, ledger string, lossRate float64, bytesPerSecond int) (*Fault, error) {
+	id, err := i.registry.ResolveLedger(ledger)
+	if err != nil {
+		return nil, err
+	}
+	replicas := i.listReplicas(id)
+	value, err := json.Marshal(netdir.Degradation{LossRate: lossRate, BytesPerSecond: bytesPerSecond, ExemptPeers: replicas})
+	if err != nil {
+		return nil, err
+	}
+	return i.startFileFault(ctx, "degrade", replicas, i.directory.GetDegradationPath, string(value))
+}
+
 // startFileFault writes value to one fault file of each process. Undo removes the files.
 func (i *Injector) startFileFault(
 	ctx context.Context, action string, processes []string, getPath func(name string) string, value string,
@@ -190,7 +205,7 @@ func (i *Injector) HaltLink(ctx context.Context, from, to string, isOneWay bool)
 	})
 }
 
-// Heal ends every partition, clock offset, link halt and disk throttle.
+// Heal ends every partition, clock offset, link halt, degradation and disk throttle.
 func (i *Injector) Heal() (err error) {
 	if err := os.MkdirAll(filepath.Dir(i.directory.GetBlockedPath("")), 0o700); err != nil {
 		return err
@@ -202,6 +217,6 @@ func (i *Injector) Heal() (err error) {
 	}
 	return errors.Join(err, bench.EndFaults(i.directory, func(fault bench.Fault) bool {
 		action, _, _ := strings.Cut(fault.Name, " ")
-		return action == "partition" || action == "clock" || action == "halt" || action == "throttle"
+		return slices.Contains([]string{"partition", "clock", "halt", "throttle", "degrade"}, action)
 	}))
 }

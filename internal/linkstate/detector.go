@@ -23,7 +23,7 @@ const (
 // A link that has caught up is still reported as slow for a hold-down. Without traffic, a link that lacks capacity looks
 // healthy, so a slow link starts with a longer one. A relapse within relapseTickCount multiplies it by holdFactor.
 const (
-	stoppedHoldTickCount, slowHoldTickCount = 3 * ticksPerSecond, 15 * ticksPerSecond
+	stoppedHoldTickCount, slowHoldTickCount = 3 * ticksPerSecond, 60 * ticksPerSecond
 	holdFactor, maxHoldTickCount            = 4, 240 * ticksPerSecond
 	relapseTickCount                        = 60 * ticksPerSecond
 )

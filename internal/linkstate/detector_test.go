@@ -32,7 +32,7 @@ func TestDelayThatFallsOrIsShortIsNoFault(t *testing.T) {
 
 func TestRelapsesLengthenTheHoldDown(t *testing.T) {
 	var d detector
-	for _, expected := range []int{30, 120, 480, 480} {
+	for _, expected := range []int{120, 480, 480} {
 		if feedDelays(&d, 2000, 2200, 2400, 2600); d.fault != ir.LinkSlow {
 			t.Fatalf("a growing delay gives the fault %s, expected slow", d.fault)
 		}

@@ -87,9 +87,23 @@ func (d Directory) GetHaltedPath(name string) string { return d.join("run", name
 // GetDiskRatePath returns the path of the bytes per second that a replica may write. It reads it on SIGUSR2.
 func (d Directory) GetDiskRatePath(name string) string { return d.join("run", name+".disk-rate") }
 
+// GetDegradationPath returns the path of a process's Degradation. It reads it on SIGUSR2.
+func (d Directory) GetDegradationPath(name string) string { return d.join("run", name+".degradation") }
+
+// Degradation is the JSON contents of the file at GetDegradationPath. It applies to the frames that a process receives.
+type Degradation struct {
+	// LossRate is the probability that a frame is dropped.
+	LossRate float64 `json:"loss_rate,omitempty"`
+	// BytesPerSecond is 0 for no limit.
+	BytesPerSecond int      `json:"bytes_per_second,omitempty"`
+	ExemptPeers    []string `json:"exempt_peers,omitempty"`
+}
+
 // ListFaultPaths returns the paths of all fault files of a process.
 func (d Directory) ListFaultPaths(name string) []string {
-	return []string{d.GetBlockedPath(name), d.GetClockPath(name), d.GetHaltedPath(name), d.GetDiskRatePath(name)}
+	return []string{
+		d.GetBlockedPath(name), d.GetClockPath(name), d.GetHaltedPath(name), d.GetDiskRatePath(name), d.GetDegradationPath(name),
+	}
 }
 
 // BlockedPeers is the JSON contents of the file at GetBlockedPath.

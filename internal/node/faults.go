@@ -59,7 +59,7 @@ func parseJSON[T any](contents []byte) (value T, err error) {
 	return value, err
 }
 
-// loadFaults sets the clock offset, the halted links and the disk rate, and returns the blocked peers.
+// loadFaults sets the clock offset, the halted links, the degradation and the disk rate, and returns the blocked peers.
 // A missing or invalid file injects no fault, nor does any file on a production network.
 func (n *node) loadFaults() netdir.BlockedPeers {
 	offset := loadFaultFile(n, n.Directory.GetClockPath(n.Name), func(contents []byte) (time.Duration, error) {
@@ -68,6 +68,7 @@ func (n *node) loadFaults() netdir.BlockedPeers {
 	n.clockOffset.Store(int64(offset))
 	halted := loadFaultFile(n, n.Directory.GetHaltedPath(n.Name), parseJSON[[]ir.LinkID])
 	n.haltedLinks.Store(&halted)
+	n.degradation.Store(new(loadFaultFile(n, n.Directory.GetDegradationPath(n.Name), parseJSON[netdir.Degradation])))
 	n.diskThrottle.SetRate(loadFaultFile(n, n.Directory.GetDiskRatePath(n.Name), parseJSON[int]))
 	return loadFaultFile(n, n.Directory.GetBlockedPath(n.Name), parseJSON[netdir.BlockedPeers])
 }

@@ -72,6 +72,7 @@ type node struct {
 	newestSaved atomic.Pointer[chan struct{}]
 	// clockOffset is a time.Duration.
 	clockOffset  atomic.Int64
+	degradation  atomic.Pointer[netdir.Degradation]
 	haltedLinks  atomic.Pointer[[]ir.LinkID]
 	diskThrottle diskfile.Throttle
 }
@@ -227,7 +228,8 @@ func (n *node) startTransport(create func(actor.Environment) actor.Actor, onPart
 		CoalescesWrites: n.process.Role == registry.RoleRelayer,
 	}, func(env actor.Environment) actor.Actor {
 		monitored := n.reports.createActor(offsetEnvironment{Environment: env, offset: &n.clockOffset}, create)
-		return linkFilter{Actor: monitored, env: env, haltedLinks: &n.haltedLinks}
+		filtered := linkFilter{Actor: monitored, env: env, haltedLinks: &n.haltedLinks}
+		return &frameShaper{Actor: filtered, env: env, degradation: &n.degradation}
 	})
 	if err == nil {
 		n.runtime.SetBlockedPeers(blocked.Inbound, blocked.Outbound)

@@ -220,6 +220,6 @@ func TestLinkThatCarriesHalfOfItsLoadIsSlowAndNotStopped(t *testing.T) {
 		t.Errorf("the reported delay is %d ms, expected at least 2000", delay)
 	}
 	stopTraffic()
-	n.requireStableFaults(expected, 15*time.Second)
+	n.requireStableFaults(expected, time.Minute)
 	n.requireFaults("", time.Minute)
 }

@@ -27,6 +27,10 @@ func getRemainingFloor(p path, isBlocked func(*registry.Profile) bool) (floor ti
 	return floor
 }
 
+func getFloor(p path) time.Duration {
+	return getRemainingFloor(p, func(*registry.Profile) bool { return false })
+}
+
 func generateTopology(ledgerCount int, seed uint64) (*topology.Topology, []topology.Flow) {
 	options := topology.GenerateOptions{LedgerCount: ledgerCount, HubCount: 2, Seed: seed, Skew: 1}
 	described, flows, err := topology.Generate(options)

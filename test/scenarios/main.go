@@ -56,6 +56,13 @@ var scenarios = map[string]func(*run){
 	"leader-partition":   func(r *run) { runLeaderFault(r, partitionProcesses) },
 	"storm":              runStorm,
 
+	"hub-failover":          runHubFailover,
+	"deadlines-outage":      runOutageWithDeadlines,
+	"deadlines-long-outage": withDuration(3*time.Minute, runOutageWithDeadlines),
+	"hub-lossy":             func(r *run) { runDegradedHub(r, 0.5, 0) },
+	"hub-limited":           func(r *run) { runDegradedHub(r, 0, int(1e6*r.peakRate/referencePeakRate)) },
+	"leader-intermittent":   runIntermittentLeader,
+
 	"overload-cpu":  runCPUOverload,
 	"overload-disk": runDiskOverload,
 	"overload-hub":  runHubOverload,

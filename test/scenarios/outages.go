@@ -58,8 +58,15 @@ func (r *run) newLinkOutage(link *registry.Profile) outage {
 // down can save nothing, so the other sources send its share.
 func (r *run) runOutage(o outage, flows []flowmix.Flow) (end time.Duration) {
 	flows = selectFlows(flows, func(p path) bool { return p.GetSource() != o.ledger })
-	r.runTraffic(traffic{loads: []bench.Load{r.newLoad(flows, r.rate)}, disturb: func() {
+	_, end = r.runOutageUnder(o, traffic{loads: []bench.Load{r.newLoad(flows, r.rate)}})
+	return end
+}
+
+// runOutageUnder runs t with o as its disturbance, and returns the times at which o started and ended.
+func (r *run) runOutageUnder(o outage, t traffic) (start, end time.Duration) {
+	t.disturb = func() {
 		fault := o.inject()
+		start = time.Since(r.start)
 		r.sleepUntil(r.warmup + r.duration)
 		undone := make(chan error, 1)
 		go func() { undone <- fault.Undo(r.ctx) }()
@@ -69,8 +76,9 @@ func (r *run) runOutage(o outage, flows []flowmix.Flow) (end time.Duration) {
 		end = time.Since(r.start)
 		checkError(<-undone)
 		fmt.Printf("%s: %.40s from %v to %v\n", r.name, fault.Name, r.warmup, end.Round(time.Millisecond))
-	}})
-	return end
+	}
+	r.runTraffic(t)
+	return start, end
 }
 
 func (r *run) waitForLeader(ledger string) {
@@ -94,8 +102,7 @@ func (o outage) getDrainTime(m *bench.Message, end time.Duration) time.Duration 
 	earliestEnd := end + getRemainingFloor(taken, o.isBlocked)
 	// A channel that stays behind by a constant time has not drained.
 	if m.ScheduledAt < end+gracePeriod || m.EndedAt-m.FloorEnd <= disturbedLimit {
-		wholeFloor := getRemainingFloor(taken, func(*registry.Profile) bool { return false })
-		earliestEnd = max(earliestEnd, m.ScheduledAt+wholeFloor)
+		earliestEnd = max(earliestEnd, m.ScheduledAt+getFloor(taken))
 	}
 	return m.EndedAt - earliestEnd
 }

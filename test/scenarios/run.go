@@ -38,6 +38,8 @@ type run struct {
 	ctx  context.Context
 	name string
 
+	// editTopology, if set, changes the topology of each network.
+	editTopology  func(*topology.Topology)
 	eventBytes    int
 	workDirectory string
 	directory     netdir.Directory
@@ -108,6 +110,9 @@ func (r *run) startNetwork() {
 	if r.ledgerCount > 0 {
 		described, flows = generateTopology(r.ledgerCount, r.seed)
 	}
+	if r.editTopology != nil {
+		r.editTopology(described)
+	}
 	described.Clients = []topology.Client{{Name: lightClient}, {Name: heavyClient}}
 	r.workDirectory = requireValue(os.MkdirTemp("", "hopgate-scenario-"))
 	r.directory = netdir.Directory(filepath.Join(r.workDirectory, "network"))
@@ -137,6 +142,8 @@ type traffic struct {
 	loads []bench.Load
 	// countsRefusals is bench.Options.RefuseWhenOverloaded.
 	countsRefusals bool
+	// allowsExpiry leaves the failed messages to the caller's figures.
+	allowsExpiry bool
 	// disturb, if set, is called at the end of the warm-up.
 	disturb func()
 }
@@ -148,7 +155,11 @@ func (r *run) runTraffic(t traffic) {
 	r.figures[len(r.figures)-1].cause = fmt.Sprint(r.report.Audit.ViolationsByRule)
 	r.addFigure("Unverifiable messages and gaps",
 		float64(r.report.Audit.Unverifiable+r.report.Audit.GapCount), atMost, 0)
-	r.addFigure("Failed and unfinished messages", float64(r.report.Failed+r.report.Unfinished), atMost, 0)
+	if t.allowsExpiry {
+		r.addFigure("Unfinished messages", float64(r.report.Unfinished), atMost, 0)
+	} else {
+		r.addFigure("Failed and unfinished messages", float64(r.report.Failed+r.report.Unfinished), atMost, 0)
+	}
 	for _, machine := range r.report.Machines {
 		fmt.Printf("%s: sent %d, refused %d, %d retries; %.1f cores, generator %.1f; "+
 			"idle %.0f%%, I/O wait %.0f%%, stolen %.0f%%; largest RSS %d MiB\n",
