@@ -191,6 +191,7 @@ func (c converter) convertOverview(ledger ir.LedgerID, overview inspect.Overview
 				WindowEnd: convertTime(link.Status.WindowEnd),
 			}
 		}),
+		AvoidedLinks: convertAll(overview.AvoidedLinks, c.convertAvoidedLink),
 		Streams: convertAll(overview.Streams, func(stream inspect.Stream) *hopgatev1.Stream {
 			return &hopgatev1.Stream{
 				Destination:  c.GetLedgerName(stream.Stream.Destination),
@@ -210,6 +211,16 @@ func (c converter) convertOverview(ledger ir.LedgerID, overview inspect.Overview
 		Applications:     convertAll(overview.Applications, convertApplication),
 		DeferredStreams:  convertAll(overview.DeferredStreams, c.convertDeferredStream),
 	}
+}
+
+func (c converter) convertAvoidedLink(link inspect.AvoidedLink) *hopgatev1.AvoidedLink {
+	converted := &hopgatev1.AvoidedLink{
+		Link: c.convertLink(link.Link), Cause: link.GetCause(), Since: convertTime(link.Time), DelayMs: uint64(link.Delay),
+	}
+	if link.Reporter != 0 {
+		converted.Reporter = c.GetLedgerName(link.Reporter)
+	}
+	return converted
 }
 
 func (c converter) convertStalledChannel(channel inspect.StalledChannel) *hopgatev1.StalledChannel {

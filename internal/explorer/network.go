@@ -78,6 +78,8 @@ type linkView struct {
 	Bytes      uint64       `json:"bytes"`
 	OldestTime time.Time    `json:"oldest_time,omitzero"`
 	Problem    health.Cause `json:"problem,omitempty"`
+	// AvoidedBy lists the sources whose messages avoid the link.
+	AvoidedBy []string `json:"avoided_by,omitempty"`
 }
 
 func (s *server) getNetwork(*http.Request) (any, error) {
@@ -89,7 +91,7 @@ func (s *server) getNetwork(*http.Request) (any, error) {
 }
 
 func (s *server) describeNetwork(all overviews, findings result[[]health.Finding]) networkView {
-	ledgerFindings, linkCauses := map[string]health.Finding{}, map[ir.LinkID]health.Cause{}
+	ledgerFindings, linkFindings := map[string]health.Finding{}, map[ir.LinkID]health.Finding{}
 	stalledCounts := map[string]int{} // An overview has only the first page of the channels.
 	for _, finding := range findings.Value {
 		if finding.Cause == health.CauseChannelStalled {
@@ -99,7 +101,7 @@ func (s *server) describeNetwork(all overviews, findings result[[]health.Finding
 		case health.KindLedger:
 			ledgerFindings[finding.Name] = finding
 		case health.KindLink:
-			linkCauses[finding.Link] = finding.Cause
+			linkFindings[finding.Link] = finding
 		}
 	}
 	current := s.network.Registry()
@@ -115,7 +117,7 @@ func (s *server) describeNetwork(all overviews, findings result[[]health.Finding
 		}
 		for _, profile := range current.GetOutbound(ledger.ID) {
 			if !profile.Link.Removed {
-				view.Links = append(view.Links, describeLink(profile, all[ledger.Name].Value, linkCauses[profile.ID]))
+				view.Links = append(view.Links, describeLink(profile, all[ledger.Name].Value, linkFindings[profile.ID]))
 			}
 		}
 	}
@@ -150,10 +152,10 @@ func describeLedger(ledger *registry.Ledger, polled result[samples], finding hea
 	return view
 }
 
-func describeLink(profile *registry.Profile, sender samples, cause health.Cause) linkView {
+func describeLink(profile *registry.Profile, sender samples, finding health.Finding) linkView {
 	outbound := client.FindOutboundLink(sender.getLatest(), profile.ID)
 	return linkView{
-		Problem:  cause,
+		Problem: finding.Cause, AvoidedBy: finding.AvoidedBy,
 		Link:     client.Link{From: profile.From.Name, To: profile.To.Name, Protocol: profile.Link.Protocol},
 		WindowMs: profile.Link.ChallengeWindow, Batches: outbound.GetNext() - outbound.GetFirst(), Bytes: outbound.GetBytes(),
 		OldestTime: convertTime(outbound.GetOldestTime()),

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/linkstate"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -24,3 +25,12 @@ func (g *Gateway) FindLastBatch(link ir.LinkID, height uint64) (sequence uint64)
 
 // ListLinkReports implements linkstate.Gateway.
 func (g *Gateway) ListLinkReports() []ir.LinkReport { return g.links.ListReports() }
+
+func (g *Gateway) listAvoidedLinks() (avoided []inspect.AvoidedLink) {
+	for _, report := range g.links.ListReports() {
+		if profile := g.block.Registry.GetProfile(report.Link); profile != nil && !profile.Link.Removed {
+			avoided = append(avoided, inspect.AvoidedLink{LinkReport: report})
+		}
+	}
+	return avoided
+}

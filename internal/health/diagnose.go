@@ -18,6 +18,7 @@ type diagnosis struct {
 	// ledgerFaults and linkFaults have the problem of each ledger and link that passes no message.
 	ledgerFaults map[string]*Problem
 	linkFaults   map[ir.LinkID]*Problem
+	avoidances   map[ir.LinkID]avoidance
 }
 
 // Diagnose returns one finding for every observed ledger and every link, and one for each other subject with a
@@ -27,6 +28,7 @@ func Diagnose(observed Observation) []Finding {
 		Observation: observed, ledgersByReplica: netdir.MapReplicasToLedgers(observed.Registry),
 		outages: map[string]*Problem{}, silentPeers: map[string][]string{},
 		ledgerFaults: map[string]*Problem{}, linkFaults: map[ir.LinkID]*Problem{},
+		avoidances: collectAvoidances(observed),
 	}
 	processes := append(d.diagnoseProcesses(), d.diagnosePartitions()...)
 	var ledgers, links, evidence, traffic []Finding

@@ -54,6 +54,11 @@ func newHealthyObservation(current *registry.Registry) observation {
 	return observation{&o}
 }
 
+func (o observation) avoidLink(delayMs uint64) {
+	link := &hopgatev1.Link{Id: uint32(o.Registry.GetOutbound(1)[0].ID)}
+	o.Ledgers["A"].Overview.AvoidedLinks = []*hopgatev1.AvoidedLink{{Link: link, Cause: "slow", Reporter: "A", DelayMs: delayMs}}
+}
+
 func (o observation) editProcess(name string, edit func(*health.ProcessObservation)) {
 	process := o.Processes[name]
 	edit(&process)
@@ -135,6 +140,10 @@ func TestDiagnose(t *testing.T) {
 		{"healthy", func(observation) {}, nil},
 		{"an open window is no late relay", func(o observation) { o.stallLink(time.Minute) },
 			[]string{"degraded link A->B (light_client): window_extended"}},
+		{"a link that is held down needs no repair", func(o observation) { o.avoidLink(0) },
+			[]string{"ok link A->B (light_client): link_avoided"}},
+		{"a link that is seconds late needs attention", func(o observation) { o.avoidLink(8000) },
+			[]string{"degraded link A->B (light_client): link_avoided"}},
 		{"a window that has ended explains nothing", func(o observation) { o.stallLink(-time.Minute) },
 			[]string{"stuck link A->B (light_client): relay_late"}},
 		{"a firewall before every transport port blames no process", func(o observation) {

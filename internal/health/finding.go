@@ -94,6 +94,7 @@ const (
 	CauseWatchersFailing     Cause = "watchers_failing"
 	CauseRelayLate           Cause = "relay_late"
 	CauseWindowExtended      Cause = "window_extended"
+	CauseLinkAvoided         Cause = "link_avoided"
 	CauseForgery             Cause = "forgery"
 	CauseFalseClaim          Cause = "false_claim"
 	CauseRepeatedBatches     Cause = "repeated_batches"
@@ -124,6 +125,8 @@ type Finding struct {
 	// Link is set for KindLink, and SilentReplicaCount for KindLedger.
 	Link               ir.LinkID `json:"-"`
 	SilentReplicaCount int       `json:"-"`
+	// AvoidedBy lists the sources whose messages avoid a link.
+	AvoidedBy []string `json:"avoided_by,omitempty"`
 	// Messages selects the affected messages.
 	Messages *MessageQuery `json:"messages,omitempty"`
 	// MessageID is the message that stalls or has closed a channel, or the first one that an application defers.

@@ -39,6 +39,7 @@ func (d *diagnosis) diagnoseLink(profile *registry.Profile) Finding {
 	ends := []string{profile.From.Name, profile.To.Name}
 	finding := Finding{
 		Kind: KindLink, Name: d.Registry.FormatLink(profile.ID), Condition: Degraded, Ledgers: ends, Link: profile.ID,
+		AvoidedBy: d.avoidances[profile.ID].sources,
 	}
 	var problem *Problem
 	switch {
@@ -70,6 +71,8 @@ func (d *diagnosis) diagnoseLink(profile *registry.Profile) Finding {
 		finding.Condition = OK
 		if refusal := cmp.Or(d.diagnoseAccess(ends[0]), d.diagnoseAccess(ends[1])); refusal != nil {
 			finding.Condition, finding.Problem = Unknown, *refusal
+		} else if finding.AvoidedBy != nil {
+			d.avoidances[profile.ID].describeAvoidance(profile, &finding)
 		}
 		return finding
 	}

@@ -264,6 +264,7 @@ type Overview struct {
 	BacklogBytes uint64
 	Outbound     []OutboundLink
 	Inbound      []InboundLink
+	AvoidedLinks []AvoidedLink
 	// Streams lists the outbound streams with unsettled messages or a ConflictSequence.
 	Streams []Stream
 	// ChannelPage is the first page of ListChannels.
@@ -271,6 +272,21 @@ type Overview struct {
 	Applications    []Application
 	DeferredStreams []DeferredStream
 	History         History
+}
+
+// AvoidedLink is a report of a link's fault in a source's table. Without a Fault it has only the Link, which the source
+// avoids because of its own timeouts.
+type AvoidedLink struct{ ir.LinkReport }
+
+// AvoidedAfterTimeout is the cause of an AvoidedLink without a Fault.
+const AvoidedAfterTimeout = "timeout"
+
+// GetCause returns the cause's name in the API and in metrics.
+func (l AvoidedLink) GetCause() string {
+	if l.Fault == 0 {
+		return AvoidedAfterTimeout
+	}
+	return l.Fault.String()
 }
 
 // ChannelPage is a part of the list of a ledger's stalled channels, followed by its closed ones.

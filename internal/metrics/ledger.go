@@ -166,6 +166,14 @@ func (s *ledgerState) emitLinks(output emitter) {
 		link.emitFlag("link_stalled", "1 if the oldest batch is older than the link's delays explain.", outbound.Stalled)
 		link.emitCounter("link_sent_packets_total", "Packets put on the link.", outbound.Packets)
 	}
+	isEmitted := map[ir.LinkReport]bool{} // Both ends of a link may report the same fault.
+	for _, avoided := range s.AvoidedLinks {
+		if key := (ir.LinkReport{Link: avoided.Link, Fault: avoided.Fault}); !isEmitted[key] {
+			isEmitted[key] = true
+			s.labelLink(output, avoided.Link).withLabels(prometheus.Labels{"cause": avoided.GetCause()}).
+				emitFlag("link_avoided", "1 while the ledger's messages avoid a link, which may be between other ledgers.", true)
+		}
+	}
 	for _, inbound := range s.Inbound {
 		link := s.labelLink(output, inbound.Link)
 		link.emitCounter("link_received_packets_total", "Packets accepted from the link.", inbound.Packets)

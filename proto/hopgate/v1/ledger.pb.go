@@ -2736,8 +2736,10 @@ type GetOverviewResponse struct {
 	Archive *ArchiveState `protobuf:"bytes,17,opt,name=archive,proto3" json:"archive,omitempty"`
 	// The page_token for ListChannels. Empty if stalled_channels and closed_channels are complete.
 	NextChannelToken []byte `protobuf:"bytes,18,opt,name=next_channel_token,json=nextChannelToken,proto3" json:"next_channel_token,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The links anywhere in the network that this ledger's messages take only if no other path is better.
+	AvoidedLinks  []*AvoidedLink `protobuf:"bytes,19,rep,name=avoided_links,json=avoidedLinks,proto3" json:"avoided_links,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetOverviewResponse) Reset() {
@@ -2892,6 +2894,13 @@ func (x *GetOverviewResponse) GetArchive() *ArchiveState {
 func (x *GetOverviewResponse) GetNextChannelToken() []byte {
 	if x != nil {
 		return x.NextChannelToken
+	}
+	return nil
+}
+
+func (x *GetOverviewResponse) GetAvoidedLinks() []*AvoidedLink {
+	if x != nil {
+		return x.AvoidedLinks
 	}
 	return nil
 }
@@ -3652,7 +3661,7 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x18\n" +
 	"\arecords\x18\x02 \x03(\fR\arecords\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\"\x14\n" +
-	"\x12GetOverviewRequest\"\xd5\a\n" +
+	"\x12GetOverviewRequest\"\x93\b\n" +
 	"\x13GetOverviewResponse\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12.\n" +
@@ -3672,7 +3681,8 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\brollback\x18\x0f \x01(\v2\x11.hopgate.v1.ErrorR\brollback\x12-\n" +
 	"\arestore\x18\x10 \x01(\v2\x13.hopgate.v1.RestoreR\arestore\x122\n" +
 	"\aarchive\x18\x11 \x01(\v2\x18.hopgate.v1.ArchiveStateR\aarchive\x12,\n" +
-	"\x12next_channel_token\x18\x12 \x01(\fR\x10nextChannelToken\x1a;\n" +
+	"\x12next_channel_token\x18\x12 \x01(\fR\x10nextChannelToken\x12<\n" +
+	"\ravoided_links\x18\x13 \x03(\v2\x17.hopgate.v1.AvoidedLinkR\favoidedLinks\x1a;\n" +
 	"\rRefusalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"4\n" +
@@ -3843,6 +3853,7 @@ var file_hopgate_v1_ledger_proto_goTypes = []any{
 	(*ClosedChannel)(nil),                  // 71: hopgate.v1.ClosedChannel
 	(*ApplicationState)(nil),               // 72: hopgate.v1.ApplicationState
 	(*DeferredStream)(nil),                 // 73: hopgate.v1.DeferredStream
+	(*AvoidedLink)(nil),                    // 74: hopgate.v1.AvoidedLink
 }
 var file_hopgate_v1_ledger_proto_depIdxs = []int32{
 	57, // 0: hopgate.v1.SubmitResponse.results:type_name -> hopgate.v1.OperationResult
@@ -3883,66 +3894,67 @@ var file_hopgate_v1_ledger_proto_depIdxs = []int32{
 	58, // 35: hopgate.v1.GetOverviewResponse.rollback:type_name -> hopgate.v1.Error
 	50, // 36: hopgate.v1.GetOverviewResponse.restore:type_name -> hopgate.v1.Restore
 	49, // 37: hopgate.v1.GetOverviewResponse.archive:type_name -> hopgate.v1.ArchiveState
-	70, // 38: hopgate.v1.ListChannelsResponse.stalled_channels:type_name -> hopgate.v1.StalledChannel
-	71, // 39: hopgate.v1.ListChannelsResponse.closed_channels:type_name -> hopgate.v1.ClosedChannel
-	60, // 40: hopgate.v1.ArchiveState.oldest_time:type_name -> google.protobuf.Timestamp
-	60, // 41: hopgate.v1.Restore.time:type_name -> google.protobuf.Timestamp
-	51, // 42: hopgate.v1.Restore.unknown_ranges:type_name -> hopgate.v1.SequenceRange
-	1,  // 43: hopgate.v1.LedgerService.Submit:input_type -> hopgate.v1.SubmitRequest
-	3,  // 44: hopgate.v1.LedgerService.SubmitStream:input_type -> hopgate.v1.SubmitStreamRequest
-	5,  // 45: hopgate.v1.LedgerService.GetSourceStatus:input_type -> hopgate.v1.GetSourceStatusRequest
-	7,  // 46: hopgate.v1.LedgerService.GetDestinationStatus:input_type -> hopgate.v1.GetDestinationStatusRequest
-	9,  // 47: hopgate.v1.LedgerService.GetDestinationStatuses:input_type -> hopgate.v1.GetDestinationStatusesRequest
-	11, // 48: hopgate.v1.LedgerService.FindArrival:input_type -> hopgate.v1.FindArrivalRequest
-	13, // 49: hopgate.v1.LedgerService.ListArrivals:input_type -> hopgate.v1.ListArrivalsRequest
-	16, // 50: hopgate.v1.LedgerService.ListUnsettled:input_type -> hopgate.v1.ListUnsettledRequest
-	18, // 51: hopgate.v1.LedgerService.GetKeyResult:input_type -> hopgate.v1.GetKeyResultRequest
-	21, // 52: hopgate.v1.LedgerService.ListOutcomes:input_type -> hopgate.v1.ListOutcomesRequest
-	23, // 53: hopgate.v1.LedgerService.FollowOutcomes:input_type -> hopgate.v1.FollowOutcomesRequest
-	25, // 54: hopgate.v1.LedgerService.FollowSequences:input_type -> hopgate.v1.FollowSequencesRequest
-	27, // 55: hopgate.v1.LedgerService.GetProof:input_type -> hopgate.v1.GetProofRequest
-	29, // 56: hopgate.v1.LedgerService.CertifyHistory:input_type -> hopgate.v1.CertifyHistoryRequest
-	31, // 57: hopgate.v1.LedgerService.ListRefusals:input_type -> hopgate.v1.ListRefusalsRequest
-	33, // 58: hopgate.v1.LedgerService.Query:input_type -> hopgate.v1.QueryRequest
-	35, // 59: hopgate.v1.LedgerService.FollowQuery:input_type -> hopgate.v1.FollowQueryRequest
-	37, // 60: hopgate.v1.LedgerService.ReadInbox:input_type -> hopgate.v1.ReadInboxRequest
-	39, // 61: hopgate.v1.LedgerService.FollowInbox:input_type -> hopgate.v1.FollowInboxRequest
-	41, // 62: hopgate.v1.LedgerService.GetLogBounds:input_type -> hopgate.v1.GetLogBoundsRequest
-	43, // 63: hopgate.v1.LedgerService.FollowLog:input_type -> hopgate.v1.FollowLogRequest
-	45, // 64: hopgate.v1.LedgerService.GetOverview:input_type -> hopgate.v1.GetOverviewRequest
-	47, // 65: hopgate.v1.LedgerService.ListChannels:input_type -> hopgate.v1.ListChannelsRequest
-	52, // 66: hopgate.v1.LedgerService.ListRevisions:input_type -> hopgate.v1.ListRevisionsRequest
-	54, // 67: hopgate.v1.LedgerService.GetReplicaStatus:input_type -> hopgate.v1.GetReplicaStatusRequest
-	2,  // 68: hopgate.v1.LedgerService.Submit:output_type -> hopgate.v1.SubmitResponse
-	4,  // 69: hopgate.v1.LedgerService.SubmitStream:output_type -> hopgate.v1.SubmitStreamResponse
-	6,  // 70: hopgate.v1.LedgerService.GetSourceStatus:output_type -> hopgate.v1.GetSourceStatusResponse
-	8,  // 71: hopgate.v1.LedgerService.GetDestinationStatus:output_type -> hopgate.v1.GetDestinationStatusResponse
-	10, // 72: hopgate.v1.LedgerService.GetDestinationStatuses:output_type -> hopgate.v1.GetDestinationStatusesResponse
-	12, // 73: hopgate.v1.LedgerService.FindArrival:output_type -> hopgate.v1.FindArrivalResponse
-	15, // 74: hopgate.v1.LedgerService.ListArrivals:output_type -> hopgate.v1.ListArrivalsResponse
-	17, // 75: hopgate.v1.LedgerService.ListUnsettled:output_type -> hopgate.v1.ListUnsettledResponse
-	19, // 76: hopgate.v1.LedgerService.GetKeyResult:output_type -> hopgate.v1.GetKeyResultResponse
-	22, // 77: hopgate.v1.LedgerService.ListOutcomes:output_type -> hopgate.v1.ListOutcomesResponse
-	24, // 78: hopgate.v1.LedgerService.FollowOutcomes:output_type -> hopgate.v1.FollowOutcomesResponse
-	26, // 79: hopgate.v1.LedgerService.FollowSequences:output_type -> hopgate.v1.FollowSequencesResponse
-	28, // 80: hopgate.v1.LedgerService.GetProof:output_type -> hopgate.v1.GetProofResponse
-	30, // 81: hopgate.v1.LedgerService.CertifyHistory:output_type -> hopgate.v1.CertifyHistoryResponse
-	32, // 82: hopgate.v1.LedgerService.ListRefusals:output_type -> hopgate.v1.ListRefusalsResponse
-	34, // 83: hopgate.v1.LedgerService.Query:output_type -> hopgate.v1.QueryResponse
-	36, // 84: hopgate.v1.LedgerService.FollowQuery:output_type -> hopgate.v1.FollowQueryResponse
-	38, // 85: hopgate.v1.LedgerService.ReadInbox:output_type -> hopgate.v1.ReadInboxResponse
-	40, // 86: hopgate.v1.LedgerService.FollowInbox:output_type -> hopgate.v1.FollowInboxResponse
-	42, // 87: hopgate.v1.LedgerService.GetLogBounds:output_type -> hopgate.v1.GetLogBoundsResponse
-	44, // 88: hopgate.v1.LedgerService.FollowLog:output_type -> hopgate.v1.FollowLogResponse
-	46, // 89: hopgate.v1.LedgerService.GetOverview:output_type -> hopgate.v1.GetOverviewResponse
-	48, // 90: hopgate.v1.LedgerService.ListChannels:output_type -> hopgate.v1.ListChannelsResponse
-	53, // 91: hopgate.v1.LedgerService.ListRevisions:output_type -> hopgate.v1.ListRevisionsResponse
-	55, // 92: hopgate.v1.LedgerService.GetReplicaStatus:output_type -> hopgate.v1.GetReplicaStatusResponse
-	68, // [68:93] is the sub-list for method output_type
-	43, // [43:68] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	74, // 38: hopgate.v1.GetOverviewResponse.avoided_links:type_name -> hopgate.v1.AvoidedLink
+	70, // 39: hopgate.v1.ListChannelsResponse.stalled_channels:type_name -> hopgate.v1.StalledChannel
+	71, // 40: hopgate.v1.ListChannelsResponse.closed_channels:type_name -> hopgate.v1.ClosedChannel
+	60, // 41: hopgate.v1.ArchiveState.oldest_time:type_name -> google.protobuf.Timestamp
+	60, // 42: hopgate.v1.Restore.time:type_name -> google.protobuf.Timestamp
+	51, // 43: hopgate.v1.Restore.unknown_ranges:type_name -> hopgate.v1.SequenceRange
+	1,  // 44: hopgate.v1.LedgerService.Submit:input_type -> hopgate.v1.SubmitRequest
+	3,  // 45: hopgate.v1.LedgerService.SubmitStream:input_type -> hopgate.v1.SubmitStreamRequest
+	5,  // 46: hopgate.v1.LedgerService.GetSourceStatus:input_type -> hopgate.v1.GetSourceStatusRequest
+	7,  // 47: hopgate.v1.LedgerService.GetDestinationStatus:input_type -> hopgate.v1.GetDestinationStatusRequest
+	9,  // 48: hopgate.v1.LedgerService.GetDestinationStatuses:input_type -> hopgate.v1.GetDestinationStatusesRequest
+	11, // 49: hopgate.v1.LedgerService.FindArrival:input_type -> hopgate.v1.FindArrivalRequest
+	13, // 50: hopgate.v1.LedgerService.ListArrivals:input_type -> hopgate.v1.ListArrivalsRequest
+	16, // 51: hopgate.v1.LedgerService.ListUnsettled:input_type -> hopgate.v1.ListUnsettledRequest
+	18, // 52: hopgate.v1.LedgerService.GetKeyResult:input_type -> hopgate.v1.GetKeyResultRequest
+	21, // 53: hopgate.v1.LedgerService.ListOutcomes:input_type -> hopgate.v1.ListOutcomesRequest
+	23, // 54: hopgate.v1.LedgerService.FollowOutcomes:input_type -> hopgate.v1.FollowOutcomesRequest
+	25, // 55: hopgate.v1.LedgerService.FollowSequences:input_type -> hopgate.v1.FollowSequencesRequest
+	27, // 56: hopgate.v1.LedgerService.GetProof:input_type -> hopgate.v1.GetProofRequest
+	29, // 57: hopgate.v1.LedgerService.CertifyHistory:input_type -> hopgate.v1.CertifyHistoryRequest
+	31, // 58: hopgate.v1.LedgerService.ListRefusals:input_type -> hopgate.v1.ListRefusalsRequest
+	33, // 59: hopgate.v1.LedgerService.Query:input_type -> hopgate.v1.QueryRequest
+	35, // 60: hopgate.v1.LedgerService.FollowQuery:input_type -> hopgate.v1.FollowQueryRequest
+	37, // 61: hopgate.v1.LedgerService.ReadInbox:input_type -> hopgate.v1.ReadInboxRequest
+	39, // 62: hopgate.v1.LedgerService.FollowInbox:input_type -> hopgate.v1.FollowInboxRequest
+	41, // 63: hopgate.v1.LedgerService.GetLogBounds:input_type -> hopgate.v1.GetLogBoundsRequest
+	43, // 64: hopgate.v1.LedgerService.FollowLog:input_type -> hopgate.v1.FollowLogRequest
+	45, // 65: hopgate.v1.LedgerService.GetOverview:input_type -> hopgate.v1.GetOverviewRequest
+	47, // 66: hopgate.v1.LedgerService.ListChannels:input_type -> hopgate.v1.ListChannelsRequest
+	52, // 67: hopgate.v1.LedgerService.ListRevisions:input_type -> hopgate.v1.ListRevisionsRequest
+	54, // 68: hopgate.v1.LedgerService.GetReplicaStatus:input_type -> hopgate.v1.GetReplicaStatusRequest
+	2,  // 69: hopgate.v1.LedgerService.Submit:output_type -> hopgate.v1.SubmitResponse
+	4,  // 70: hopgate.v1.LedgerService.SubmitStream:output_type -> hopgate.v1.SubmitStreamResponse
+	6,  // 71: hopgate.v1.LedgerService.GetSourceStatus:output_type -> hopgate.v1.GetSourceStatusResponse
+	8,  // 72: hopgate.v1.LedgerService.GetDestinationStatus:output_type -> hopgate.v1.GetDestinationStatusResponse
+	10, // 73: hopgate.v1.LedgerService.GetDestinationStatuses:output_type -> hopgate.v1.GetDestinationStatusesResponse
+	12, // 74: hopgate.v1.LedgerService.FindArrival:output_type -> hopgate.v1.FindArrivalResponse
+	15, // 75: hopgate.v1.LedgerService.ListArrivals:output_type -> hopgate.v1.ListArrivalsResponse
+	17, // 76: hopgate.v1.LedgerService.ListUnsettled:output_type -> hopgate.v1.ListUnsettledResponse
+	19, // 77: hopgate.v1.LedgerService.GetKeyResult:output_type -> hopgate.v1.GetKeyResultResponse
+	22, // 78: hopgate.v1.LedgerService.ListOutcomes:output_type -> hopgate.v1.ListOutcomesResponse
+	24, // 79: hopgate.v1.LedgerService.FollowOutcomes:output_type -> hopgate.v1.FollowOutcomesResponse
+	26, // 80: hopgate.v1.LedgerService.FollowSequences:output_type -> hopgate.v1.FollowSequencesResponse
+	28, // 81: hopgate.v1.LedgerService.GetProof:output_type -> hopgate.v1.GetProofResponse
+	30, // 82: hopgate.v1.LedgerService.CertifyHistory:output_type -> hopgate.v1.CertifyHistoryResponse
+	32, // 83: hopgate.v1.LedgerService.ListRefusals:output_type -> hopgate.v1.ListRefusalsResponse
+	34, // 84: hopgate.v1.LedgerService.Query:output_type -> hopgate.v1.QueryResponse
+	36, // 85: hopgate.v1.LedgerService.FollowQuery:output_type -> hopgate.v1.FollowQueryResponse
+	38, // 86: hopgate.v1.LedgerService.ReadInbox:output_type -> hopgate.v1.ReadInboxResponse
+	40, // 87: hopgate.v1.LedgerService.FollowInbox:output_type -> hopgate.v1.FollowInboxResponse
+	42, // 88: hopgate.v1.LedgerService.GetLogBounds:output_type -> hopgate.v1.GetLogBoundsResponse
+	44, // 89: hopgate.v1.LedgerService.FollowLog:output_type -> hopgate.v1.FollowLogResponse
+	46, // 90: hopgate.v1.LedgerService.GetOverview:output_type -> hopgate.v1.GetOverviewResponse
+	48, // 91: hopgate.v1.LedgerService.ListChannels:output_type -> hopgate.v1.ListChannelsResponse
+	53, // 92: hopgate.v1.LedgerService.ListRevisions:output_type -> hopgate.v1.ListRevisionsResponse
+	55, // 93: hopgate.v1.LedgerService.GetReplicaStatus:output_type -> hopgate.v1.GetReplicaStatusResponse
+	69, // [69:94] is the sub-list for method output_type
+	44, // [44:69] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_hopgate_v1_ledger_proto_init() }

@@ -1044,6 +1044,86 @@ func (x *OutboundLink) GetStalled() bool {
 	return false
 }
 
+// AvoidedLink is one reason for which a source avoids one direction of a link.
+type AvoidedLink struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Link  *Link                  `protobuf:"bytes,1,opt,name=link,proto3" json:"link,omitempty"`
+	// "unreachable", "stalled" or "slow" as reported, or "timeout" if the source's own acknowledgements are overdue.
+	Cause string `protobuf:"bytes,2,opt,name=cause,proto3" json:"cause,omitempty"`
+	// The ledger at one end of the link that has reported the cause, and when. Both are absent for "timeout".
+	Reporter string                 `protobuf:"bytes,3,opt,name=reporter,proto3" json:"reporter,omitempty"`
+	Since    *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=since,proto3" json:"since,omitempty"`
+	// What a slow link adds to its floor, within a factor of two. 0 once it has caught up.
+	DelayMs       uint64 `protobuf:"varint,5,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AvoidedLink) Reset() {
+	*x = AvoidedLink{}
+	mi := &file_hopgate_v1_types_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AvoidedLink) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AvoidedLink) ProtoMessage() {}
+
+func (x *AvoidedLink) ProtoReflect() protoreflect.Message {
+	mi := &file_hopgate_v1_types_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AvoidedLink.ProtoReflect.Descriptor instead.
+func (*AvoidedLink) Descriptor() ([]byte, []int) {
+	return file_hopgate_v1_types_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *AvoidedLink) GetLink() *Link {
+	if x != nil {
+		return x.Link
+	}
+	return nil
+}
+
+func (x *AvoidedLink) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *AvoidedLink) GetReporter() string {
+	if x != nil {
+		return x.Reporter
+	}
+	return ""
+}
+
+func (x *AvoidedLink) GetSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+func (x *AvoidedLink) GetDelayMs() uint64 {
+	if x != nil {
+		return x.DelayMs
+	}
+	return 0
+}
+
 // InboundLink is the receiver's side of a link.
 type InboundLink struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1063,7 +1143,7 @@ type InboundLink struct {
 
 func (x *InboundLink) Reset() {
 	*x = InboundLink{}
-	mi := &file_hopgate_v1_types_proto_msgTypes[11]
+	mi := &file_hopgate_v1_types_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1155,7 @@ func (x *InboundLink) String() string {
 func (*InboundLink) ProtoMessage() {}
 
 func (x *InboundLink) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_types_proto_msgTypes[11]
+	mi := &file_hopgate_v1_types_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1168,7 @@ func (x *InboundLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InboundLink.ProtoReflect.Descriptor instead.
 func (*InboundLink) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_types_proto_rawDescGZIP(), []int{11}
+	return file_hopgate_v1_types_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *InboundLink) GetLink() *Link {
@@ -1167,7 +1247,7 @@ type Stream struct {
 
 func (x *Stream) Reset() {
 	*x = Stream{}
-	mi := &file_hopgate_v1_types_proto_msgTypes[12]
+	mi := &file_hopgate_v1_types_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1259,7 @@ func (x *Stream) String() string {
 func (*Stream) ProtoMessage() {}
 
 func (x *Stream) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_types_proto_msgTypes[12]
+	mi := &file_hopgate_v1_types_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1272,7 @@ func (x *Stream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stream.ProtoReflect.Descriptor instead.
 func (*Stream) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_types_proto_rawDescGZIP(), []int{12}
+	return file_hopgate_v1_types_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Stream) GetDestination() string {
@@ -1270,7 +1350,7 @@ type StalledChannel struct {
 
 func (x *StalledChannel) Reset() {
 	*x = StalledChannel{}
-	mi := &file_hopgate_v1_types_proto_msgTypes[13]
+	mi := &file_hopgate_v1_types_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1362,7 @@ func (x *StalledChannel) String() string {
 func (*StalledChannel) ProtoMessage() {}
 
 func (x *StalledChannel) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_types_proto_msgTypes[13]
+	mi := &file_hopgate_v1_types_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1375,7 @@ func (x *StalledChannel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StalledChannel.ProtoReflect.Descriptor instead.
 func (*StalledChannel) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_types_proto_rawDescGZIP(), []int{13}
+	return file_hopgate_v1_types_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StalledChannel) GetSource() string {
@@ -1370,7 +1450,7 @@ type ClosedChannel struct {
 
 func (x *ClosedChannel) Reset() {
 	*x = ClosedChannel{}
-	mi := &file_hopgate_v1_types_proto_msgTypes[14]
+	mi := &file_hopgate_v1_types_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1462,7 @@ func (x *ClosedChannel) String() string {
 func (*ClosedChannel) ProtoMessage() {}
 
 func (x *ClosedChannel) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_types_proto_msgTypes[14]
+	mi := &file_hopgate_v1_types_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1475,7 @@ func (x *ClosedChannel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClosedChannel.ProtoReflect.Descriptor instead.
 func (*ClosedChannel) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_types_proto_rawDescGZIP(), []int{14}
+	return file_hopgate_v1_types_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ClosedChannel) GetDestination() string {
@@ -1458,7 +1538,7 @@ type ApplicationState struct {
 
 func (x *ApplicationState) Reset() {
 	*x = ApplicationState{}
-	mi := &file_hopgate_v1_types_proto_msgTypes[15]
+	mi := &file_hopgate_v1_types_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1470,7 +1550,7 @@ func (x *ApplicationState) String() string {
 func (*ApplicationState) ProtoMessage() {}
 
 func (x *ApplicationState) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_types_proto_msgTypes[15]
+	mi := &file_hopgate_v1_types_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1483,7 +1563,7 @@ func (x *ApplicationState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplicationState.ProtoReflect.Descriptor instead.
 func (*ApplicationState) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_types_proto_rawDescGZIP(), []int{15}
+	return file_hopgate_v1_types_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ApplicationState) GetName() string {
@@ -1576,7 +1656,7 @@ type DeferredStream struct {
 
 func (x *DeferredStream) Reset() {
 	*x = DeferredStream{}
-	mi := &file_hopgate_v1_types_proto_msgTypes[16]
+	mi := &file_hopgate_v1_types_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1668,7 @@ func (x *DeferredStream) String() string {
 func (*DeferredStream) ProtoMessage() {}
 
 func (x *DeferredStream) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_types_proto_msgTypes[16]
+	mi := &file_hopgate_v1_types_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1681,7 @@ func (x *DeferredStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeferredStream.ProtoReflect.Descriptor instead.
 func (*DeferredStream) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_types_proto_rawDescGZIP(), []int{16}
+	return file_hopgate_v1_types_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DeferredStream) GetSource() string {
@@ -1734,7 +1814,13 @@ const file_hopgate_v1_types_proto_rawDesc = "" +
 	"\apackets\x18\x05 \x01(\x04R\apackets\x12;\n" +
 	"\voldest_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"oldestTime\x12\x18\n" +
-	"\astalled\x18\a \x01(\bR\astalled\"\xb8\x03\n" +
+	"\astalled\x18\a \x01(\bR\astalled\"\xb2\x01\n" +
+	"\vAvoidedLink\x12$\n" +
+	"\x04link\x18\x01 \x01(\v2\x10.hopgate.v1.LinkR\x04link\x12\x14\n" +
+	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x1a\n" +
+	"\breporter\x18\x03 \x01(\tR\breporter\x120\n" +
+	"\x05since\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x12\x19\n" +
+	"\bdelay_ms\x18\x05 \x01(\x04R\adelayMs\"\xb8\x03\n" +
 	"\vInboundLink\x12$\n" +
 	"\x04link\x18\x01 \x01(\v2\x10.hopgate.v1.LinkR\x04link\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12;\n" +
@@ -1805,7 +1891,7 @@ func file_hopgate_v1_types_proto_rawDescGZIP() []byte {
 	return file_hopgate_v1_types_proto_rawDescData
 }
 
-var file_hopgate_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_hopgate_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_hopgate_v1_types_proto_goTypes = []any{
 	(*Error)(nil),                 // 0: hopgate.v1.Error
 	(*Link)(nil),                  // 1: hopgate.v1.Link
@@ -1818,48 +1904,51 @@ var file_hopgate_v1_types_proto_goTypes = []any{
 	(*InboxEntry)(nil),            // 8: hopgate.v1.InboxEntry
 	(*Totals)(nil),                // 9: hopgate.v1.Totals
 	(*OutboundLink)(nil),          // 10: hopgate.v1.OutboundLink
-	(*InboundLink)(nil),           // 11: hopgate.v1.InboundLink
-	(*Stream)(nil),                // 12: hopgate.v1.Stream
-	(*StalledChannel)(nil),        // 13: hopgate.v1.StalledChannel
-	(*ClosedChannel)(nil),         // 14: hopgate.v1.ClosedChannel
-	(*ApplicationState)(nil),      // 15: hopgate.v1.ApplicationState
-	(*DeferredStream)(nil),        // 16: hopgate.v1.DeferredStream
-	nil,                           // 17: hopgate.v1.InboundLink.CountersEntry
-	(*timestamppb.Timestamp)(nil), // 18: google.protobuf.Timestamp
+	(*AvoidedLink)(nil),           // 11: hopgate.v1.AvoidedLink
+	(*InboundLink)(nil),           // 12: hopgate.v1.InboundLink
+	(*Stream)(nil),                // 13: hopgate.v1.Stream
+	(*StalledChannel)(nil),        // 14: hopgate.v1.StalledChannel
+	(*ClosedChannel)(nil),         // 15: hopgate.v1.ClosedChannel
+	(*ApplicationState)(nil),      // 16: hopgate.v1.ApplicationState
+	(*DeferredStream)(nil),        // 17: hopgate.v1.DeferredStream
+	nil,                           // 18: hopgate.v1.InboundLink.CountersEntry
+	(*timestamppb.Timestamp)(nil), // 19: google.protobuf.Timestamp
 }
 var file_hopgate_v1_types_proto_depIdxs = []int32{
 	1,  // 0: hopgate.v1.Hop.link:type_name -> hopgate.v1.Link
-	18, // 1: hopgate.v1.Hop.sent_at:type_name -> google.protobuf.Timestamp
-	18, // 2: hopgate.v1.Hop.received_at:type_name -> google.protobuf.Timestamp
+	19, // 1: hopgate.v1.Hop.sent_at:type_name -> google.protobuf.Timestamp
+	19, // 2: hopgate.v1.Hop.received_at:type_name -> google.protobuf.Timestamp
 	1,  // 3: hopgate.v1.Attempt.path:type_name -> hopgate.v1.Link
-	18, // 4: hopgate.v1.Attempt.time:type_name -> google.protobuf.Timestamp
-	18, // 5: hopgate.v1.Attempt.expected_by:type_name -> google.protobuf.Timestamp
-	18, // 6: hopgate.v1.Header.deadline:type_name -> google.protobuf.Timestamp
+	19, // 4: hopgate.v1.Attempt.time:type_name -> google.protobuf.Timestamp
+	19, // 5: hopgate.v1.Attempt.expected_by:type_name -> google.protobuf.Timestamp
+	19, // 6: hopgate.v1.Header.deadline:type_name -> google.protobuf.Timestamp
 	4,  // 7: hopgate.v1.SourceStatus.header:type_name -> hopgate.v1.Header
 	3,  // 8: hopgate.v1.SourceStatus.attempts:type_name -> hopgate.v1.Attempt
-	18, // 9: hopgate.v1.SourceStatus.expected_by:type_name -> google.protobuf.Timestamp
-	18, // 10: hopgate.v1.SourceStatus.settle_by:type_name -> google.protobuf.Timestamp
-	18, // 11: hopgate.v1.SourceStatus.overdue_at:type_name -> google.protobuf.Timestamp
+	19, // 9: hopgate.v1.SourceStatus.expected_by:type_name -> google.protobuf.Timestamp
+	19, // 10: hopgate.v1.SourceStatus.settle_by:type_name -> google.protobuf.Timestamp
+	19, // 11: hopgate.v1.SourceStatus.overdue_at:type_name -> google.protobuf.Timestamp
 	0,  // 12: hopgate.v1.OperationResult.error:type_name -> hopgate.v1.Error
-	18, // 13: hopgate.v1.Refusal.time:type_name -> google.protobuf.Timestamp
+	19, // 13: hopgate.v1.Refusal.time:type_name -> google.protobuf.Timestamp
 	0,  // 14: hopgate.v1.Refusal.error:type_name -> hopgate.v1.Error
 	1,  // 15: hopgate.v1.Refusal.link:type_name -> hopgate.v1.Link
 	1,  // 16: hopgate.v1.OutboundLink.link:type_name -> hopgate.v1.Link
-	18, // 17: hopgate.v1.OutboundLink.oldest_time:type_name -> google.protobuf.Timestamp
-	1,  // 18: hopgate.v1.InboundLink.link:type_name -> hopgate.v1.Link
-	18, // 19: hopgate.v1.InboundLink.accepted_at:type_name -> google.protobuf.Timestamp
-	18, // 20: hopgate.v1.InboundLink.blocked_since:type_name -> google.protobuf.Timestamp
-	17, // 21: hopgate.v1.InboundLink.counters:type_name -> hopgate.v1.InboundLink.CountersEntry
-	18, // 22: hopgate.v1.InboundLink.window_end:type_name -> google.protobuf.Timestamp
-	18, // 23: hopgate.v1.Stream.oldest_time:type_name -> google.protobuf.Timestamp
-	18, // 24: hopgate.v1.Stream.overdue_since:type_name -> google.protobuf.Timestamp
-	18, // 25: hopgate.v1.StalledChannel.since:type_name -> google.protobuf.Timestamp
-	18, // 26: hopgate.v1.ApplicationState.deferred_since:type_name -> google.protobuf.Timestamp
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	19, // 17: hopgate.v1.OutboundLink.oldest_time:type_name -> google.protobuf.Timestamp
+	1,  // 18: hopgate.v1.AvoidedLink.link:type_name -> hopgate.v1.Link
+	19, // 19: hopgate.v1.AvoidedLink.since:type_name -> google.protobuf.Timestamp
+	1,  // 20: hopgate.v1.InboundLink.link:type_name -> hopgate.v1.Link
+	19, // 21: hopgate.v1.InboundLink.accepted_at:type_name -> google.protobuf.Timestamp
+	19, // 22: hopgate.v1.InboundLink.blocked_since:type_name -> google.protobuf.Timestamp
+	18, // 23: hopgate.v1.InboundLink.counters:type_name -> hopgate.v1.InboundLink.CountersEntry
+	19, // 24: hopgate.v1.InboundLink.window_end:type_name -> google.protobuf.Timestamp
+	19, // 25: hopgate.v1.Stream.oldest_time:type_name -> google.protobuf.Timestamp
+	19, // 26: hopgate.v1.Stream.overdue_since:type_name -> google.protobuf.Timestamp
+	19, // 27: hopgate.v1.StalledChannel.since:type_name -> google.protobuf.Timestamp
+	19, // 28: hopgate.v1.ApplicationState.deferred_since:type_name -> google.protobuf.Timestamp
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_hopgate_v1_types_proto_init() }
@@ -1873,7 +1962,7 @@ func file_hopgate_v1_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hopgate_v1_types_proto_rawDesc), len(file_hopgate_v1_types_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
