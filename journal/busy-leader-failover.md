@@ -1,0 +1,36 @@
+# Replacing a hub's leader within a second
+
+## Problem
+
+A paused or cut-off leader cost three timeouts: 0.7 to 1.2 s for its followers, about as long for each agent, and 1 s for each client. The target for a hub's messages is a p99 of 1 s.
+A leader that was stopped for 450 of each 500 ms met none of them, and led for 25 s.
+
+## Options for the election timeout
+
+| Option | Result |
+|---|---|
+| 450 ms for every ledger | Rejected by reading. An idle leader's frames can be 360 ms apart, and every stall of a busy machine would cost an election |
+| The leader permits it in each frame, and followers extend it after stalls (e47890b) | Changes the header of every frame, so it cannot run beside the last release. It needs a second heartbeat timer |
+| Leader and followers each derive it from the appends (chosen) | The log must have grown by 512 KiB/s for 3 s with no gap above 250 ms. One stall restores the long timeout for 3 s |
+
+Only the detection is shorter. An election still lasts as long as its votes' writes (slow-fsync-prevents-election.md).
+
+Under the same condition a cut-off leader steps down after 0.4 to 0.6 s, which releases its clients, and a leader gives its followers the names of its agents, to which the successor announces itself.
+The Go SDK asks the other replicas for the leader after 400 ms of silence, on a stream that was busy. e47890b did so on every stream, and had to estimate each client's delay.
+
+## Measurements
+
+The `leader-*` scenarios with 7 ledgers, single runs on a machine with a load average of 60 to 105. The figure is the p99 overhead of the affected messages.
+
+| Fault | 3,000 messages/s: the long timeout applied, ms | 9,000 messages/s: the short one, ms |
+|---|---|---|
+| Kill | 169 | |
+| Pause | 1,208; 1,171 | 577 |
+| Partition | 1,263 | 604 |
+
+A ledger whose finality delay exceeds about 700 ms appends too seldom for the short timeout.
+
+## A leader that seldom runs
+
+Its heartbeat timer is late by more than an interval at every tick. After five such ticks it hands over: 3.0 s in `leader-intermittent`. If every member is short of CPU a handover does not help, so a
+member does that in one term per 30 s. Without that limit, `TestLedgerWhoseMembersAreAllShortOfCPUSeldomHandsOver` fails.
