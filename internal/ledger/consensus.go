@@ -249,7 +249,8 @@ func (r *Replica) isRedundant(peer *member, message *pb.Message) bool {
 		return !r.consensus.isProbing && message.GetIndex() == r.log.last.index
 	}
 	// A follower with a slow disk acknowledges appends late, but heartbeats at once.
-	return r.env.Elapsed()-peer.follower.sentAt < heartbeatInterval*4/5 && peer.follower.silentTickCount < 2
+	return r.env.Elapsed()-peer.follower.sentAt < heartbeatInterval*4/5 && peer.follower.silentTickCount < 2 &&
+		!r.isLogSteady()
 }
 
 // announceCommit sends the commit index to the followers that lack it for a block that they must

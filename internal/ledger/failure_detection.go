@@ -3,15 +3,16 @@ package ledger
 import "time"
 
 // A short election timeout would depose the leaders of idle or overloaded ledgers for every stall. It therefore applies
-// only to a busy ledger whose log grows without pauses: there the appends are frequent heartbeats, and silence is rare.
+// only to a busy ledger whose log grows without pauses: there a stall is rare, and a failover is urgent.
 // The leader and its followers see the same appends, so they need no frame to agree on it.
 const (
 	// The log is steady once it has grown by Config.BusyLogRate for minSteadyDuration, with no gap above maxSteadyGap.
+	// The gap allows for entries of four blocks, which a finality delay of up to about 480 ms gives.
 	minSteadyDuration = 3 * time.Second
-	maxSteadyGap      = 250 * time.Millisecond
-	// shortElectionTimeout exceeds the 360 ms until the heartbeat that follows the last append.
-	shortElectionTimeout = 450 * time.Millisecond
-	shortLeaderLease     = 400 * time.Millisecond
+	maxSteadyGap      = 330 * time.Millisecond
+	// The leader of a steady log skips no heartbeat, so only a stall of 300 ms or more can depose it.
+	shortElectionTimeout = heartbeatInterval + 300*time.Millisecond
+	shortLeaderLease     = shortElectionTimeout - 2*campaignStagger
 	shortSilentTickCount = 2
 )
 

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/fallowmere/hopgate/ir"
 )
 
 // startBusyLoad makes the log grow by twice the default Config.BusyLogRate.
@@ -19,7 +21,7 @@ func (g *testGroup) startBusyLoad() (stop func()) {
 
 func TestBusyLedgerAndItsAgentsReplaceAHungLeaderInHalfASecond(t *testing.T) {
 	runSeeds(t, 8, func(t *testing.T, seed uint64) {
-		g := newTestGroup(t, seed, 4+int(seed%4), nil)
+		g := newTestGroup(t, seed, 4+int(seed%4), func(config *Config) { config.FinalityDelay = 400 + ir.Duration(seed%3)*25 })
 		agent, oldLeader := g.startAgent(), g.waitForLeader()
 		g.subscribe(agent)
 		defer g.startBusyLoad()()
@@ -31,7 +33,7 @@ func TestBusyLedgerAndItsAgentsReplaceAHungLeaderInHalfASecond(t *testing.T) {
 		} else {
 			g.world.Pause(oldLeader.name)
 		}
-		g.waitUntil("new leader that the agent knows", 520*time.Millisecond, func() bool { return hasNewLeader })
+		g.waitUntil("new leader that the agent knows", 570*time.Millisecond, func() bool { return hasNewLeader })
 		if isCutOff {
 			g.waitUntil("step-down", 200*time.Millisecond, func() bool { return !oldLeader.GetStatus().Leader })
 		}
@@ -43,20 +45,22 @@ func TestOnlyASteadyLogShortensTheElectionTimeout(t *testing.T) {
 		g := newTestGroup(t, seed, 5, nil)
 		leader := g.waitForLeader()
 		term := leader.hardState.Term
-		pauseLeader := func(duration time.Duration) {
+		pauseAfterAppend := func(duration time.Duration) {
+			lastIndex := leader.log.last.index
+			g.waitUntil("append", time.Second, func() bool { return leader.log.last.index > lastIndex })
 			g.world.Pause(leader.name)
 			g.world.RunFor(duration)
 			g.world.Resume(leader.name)
 		}
 		stopLoad := g.startLoad(20 * time.Millisecond)
 		g.world.RunFor(5 * time.Second)
-		pauseLeader(500 * time.Millisecond)
+		pauseAfterAppend(650 * time.Millisecond)
 		stopLoad()
 		// A short stall announces the longer ones of an overload.
 		stopLoad = g.startBusyLoad()
 		g.world.RunFor(5 * time.Second)
-		for _, duration := range []time.Duration{260 * time.Millisecond, 500 * time.Millisecond, 500 * time.Millisecond} {
-			pauseLeader(duration)
+		for _, duration := range []time.Duration{400 * time.Millisecond, 650 * time.Millisecond, 650 * time.Millisecond} {
+			pauseAfterAppend(duration)
 			g.world.RunFor(2 * time.Second)
 		}
 		g.world.RunFor(5*time.Second + time.Duration(seed)*37*time.Millisecond)
