@@ -39,4 +39,3 @@ The CPU time was not measured.
 - The hold-down of a slow link was 15 s. Each return to a link without capacity costs about 5 s of late messages, a quarter of that cycle, so it is now 60 s.
 - The height in the last entry of the claim log is not the highest claim: a standby may fill a gap after a later claim. On a link that then falls idle, that would be a stall for a whole window.
   The receiver searches its last 16 entries.
-- The changed schedule made seed 542 hit the known stop by a forged batch after a restart, whose remedy the simulated operator lacked. It has it now.

@@ -97,6 +97,9 @@ func TestEveryLedgerLearnsOfADeadLedgerAndItsReturnWithoutTraffic(t *testing.T) 
 	n := startLine(t, "protocol: optimistic")
 	n.powerOff(n.listReplicas(delta))
 	n.requireFaults(deltaUnreachable, 3*time.Second)
+	if avoided := n.getOverview(alpha).AvoidedLinks; len(avoided) != 2 || avoided[0].GetCause() != "unreachable" {
+		t.Errorf("alpha's overview has the avoided links %+v, expected two unreachable ones", avoided)
+	}
 	for _, id := range []ir.LedgerID{alpha, beta, gamma} {
 		leader := n.GetLeader(id)
 		n.World.Crash(leader)

@@ -76,10 +76,10 @@ func (r *run) findDetourFloor(p path, hub string) time.Duration {
 }
 
 // runDeadlineOutage kills hub under mixed timeouts, and counts the failures that an attempt could have avoided: one
-// without hub from the start of the outage on, or any from its end on. It returns those two times.
-func (r *run) runDeadlineOutage(hub string, flows []flowmix.Flow) (start, end time.Duration) {
+// without hub from the start of the outage on, or any from its end on. It returns that start.
+func (r *run) runDeadlineOutage(hub string, flows []flowmix.Flow) time.Duration {
 	loads := r.newMixedLoads(flows)
-	start, end = r.runOutageUnder(r.newLedgerOutage(hub, killProcesses), traffic{loads: loads, allowsExpiry: true})
+	start, end := r.runOutageUnder(r.newLedgerOutage(hub, killProcesses), traffic{loads: loads, allowsExpiry: true})
 	var avoidableCount, unavoidableCount float64
 	for m := range r.messages.SelectMessages(func(m *bench.Message) bool { return m.Fate == bench.FateFailed }) {
 		slack, floor := loads[m.LoadIndex].Slack, getFloor(m.Hops)
@@ -93,7 +93,7 @@ func (r *run) runDeadlineOutage(hub string, flows []flowmix.Flow) (start, end ti
 	}
 	r.addFigure("Expired messages that a working path could have carried", avoidableCount, atMost, 0)
 	r.addFigure("Other expired messages", unavoidableCount, noTarget, 0)
-	return start, end
+	return start
 }
 
 // runHubFailover keeps a hub down until its twin must have delivered everything that it held.
@@ -104,7 +104,7 @@ func runHubFailover(r *run) {
 	setDefault(&r.duration, r.window+30*time.Second)
 	setDefault(&r.recovery, 15*time.Second)
 	hub, flows := r.startTwinNetwork()
-	start, _ := r.runDeadlineOutage(hub, flows)
+	start := r.runDeadlineOutage(hub, flows)
 	isNew := func(m *bench.Message) bool { return m.ScheduledAt >= start+detectionTime && m.ChannelNumber == 0 }
 	r.checkWorstInterval("new unordered messages", disturbedLimit, isNew)
 	r.checkOverhead("those with a window", disturbedLimit, func(m *bench.Message) bool {
@@ -129,7 +129,7 @@ func runOutageWithDeadlines(r *run) {
 	setDefault(&r.recovery, 45*time.Second+r.duration/2)
 	r.startNetwork()
 	hub := flowmix.FindHub(r.flows)
-	start, _ := r.runDeadlineOutage(hub, selectFlows(r.flows, func(p path) bool { return p.GetSource() != hub }))
+	start := r.runDeadlineOutage(hub, selectFlows(r.flows, func(p path) bool { return p.GetSource() != hub }))
 	r.checkWorstInterval("unaffected messages", disturbedLimit, func(m *bench.Message) bool {
 		return m.FloorEnd >= start && !m.Hops.HasLedger(hub) && !m.TakenHops.HasLedger(hub)
 	})

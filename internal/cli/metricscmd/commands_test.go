@@ -163,7 +163,8 @@ func TestReplicasOnCopiesExportThatTheyAwaitARestore(t *testing.T) {
 	network.MustRun("down", "A")
 	network.Run("up", "--await-restore", "A", "--timeout", "2s") // A does not become ready.
 	testnet.WaitUntil(t, "A's replicas await a restore", func() bool { return strings.Count(network.MustRun("ps"), "awaits restore") == 4 })
-	s.waitForSums(map[string]float64{"hopgate_replica_awaits_restore": 4})
+	const avoided = `hopgate_link_avoided{cause="unreachable",from="B",link="3",protocol="optimistic",to="A"}`
+	s.waitForSums(map[string]float64{"hopgate_replica_awaits_restore": 4, avoided: 1})
 }
 
 // checkNames compares the exported metrics with the dashboard, the rules and the manual.
