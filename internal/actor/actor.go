@@ -46,9 +46,8 @@ type Environment interface {
 	ReleaseConnection(peer string)
 	// After runs callback as an event once delay has elapsed.
 	After(delay time.Duration, callback func()) Timer
-	// Offload runs work concurrently with the actor, then done as an event. slack is how long nothing
-	// waits for the result.
-	Offload(slack time.Duration, work, done func())
+	// Offload runs work concurrently with the actor, then done as an event.
+	Offload(work, done func())
 	// Random returns the process's random source. It is not for keys.
 	Random() *rand.Rand
 	// Logger returns the process's structured logger.

@@ -333,7 +333,7 @@ func (r *Replica) startLogWrite() {
 	}
 	c.isWriting, c.writeStartedAt = true, r.env.Elapsed()
 	r.counters.LogSyncs++
-	r.offloadDiskJob(0, func() error { return log.write(state, write.entries) }, func(err error) {
+	r.offloadDiskJob(func() error { return log.write(state, write.entries) }, func(err error) {
 		checkError(err)
 		if generation != r.generation {
 			return

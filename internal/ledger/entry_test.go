@@ -120,12 +120,47 @@ func TestRestartInsideAnEntryAppliesEachBlockOnce(t *testing.T) {
 	})
 }
 
+func TestCloseAfterAPauseCommitsEveryAppliedBlock(t *testing.T) {
+	t.Parallel()
+	g, stopLoad := newGroupWithLongEntries(t, 1)
+	follower := g.getOthers(g.waitForLeader())[0]
+	follower.config.CommitInterval = time.Hour
+	g.world.RunFor(5 * time.Second)
+	g.waitInsideEntry(follower)
+	isPaused := false
+	g.world.Post(follower.name, func() { follower.PauseBetweenEntries(func() { isPaused = true }) })
+	g.waitUntil("pause", maxEntrySpan+maxApplyDelay, func() bool { return isPaused })
+	g.world.RunFor(500 * time.Millisecond)
+	g.closeReplicas(follower)
+	stored, err := decodeAppliedState(follower.disk.State().GetPosition())
+	if err != nil || stored.height != follower.applied.height {
+		t.Fatalf("the stored height is %d with error %v, expected %d", stored.height, err, follower.applied.height)
+	}
+	g.start(follower)
+	stopLoad()
+	g.checkConvergence()
+}
+
+// An entry without blocks has no time of finality, so it must not set the timer of the interim block before it.
+func TestSignerSleepsUntilItsNextRegularBlock(t *testing.T) {
+	r := &Replica{self: &member{}}
+	r.certifier.isSignerRequested = true
+	r.pipeline.blocks = []*pendingBlock{
+		{block: statemachine.Block{Height: 1, IsInterim: true}, finalAt: time.Second},
+		{},
+		{block: statemachine.Block{Height: 2}, finalAt: time.Second + 70*time.Millisecond},
+	}
+	if wake, expected := r.getApplyWake(), r.pipeline.blocks[2].finalAt; wake != expected {
+		t.Fatalf("the signer wakes at %s, expected %s", wake, expected)
+	}
+}
+
 // The survivor has a long entry that was never committed. A waiting leader commits it, so it is applied in memory.
 func TestRestoreInsideAnUnprovenEntryReplacesAllItsBlocks(t *testing.T) {
 	runSeeds(t, 4, func(t *testing.T, seed uint64) {
 		g := newWitnessedGroup(t, seed, 4)
-		g.config.FinalityDelay, g.config.CommitInterval = 12*ir.Second, 100*time.Millisecond
-		g.config.MaxPendingBytes, g.config.CommitBytes = 0, 1
+		g.config.FinalityDelay, g.config.CommitInterval = 12*ir.Second, 400*time.Millisecond
+		g.config.MaxPendingBytes = 0
 		g.start(g.replicas...)
 		backup := g.backUp()
 		g.checkConvergence()

@@ -13,12 +13,22 @@ import (
 )
 
 // stalledCommitEnvironment never runs a state commit.
-type stalledCommitEnvironment struct{ actor.Environment }
+type stalledCommitEnvironment struct {
+	actor.Environment
+	replica *testReplica
+	// commitCount is the number of state commits at the last call of Offload.
+	commitCount uint64
+}
 
-func (e stalledCommitEnvironment) Offload(slack time.Duration, work, done func()) {
-	if slack != stateCommitSlack {
-		e.Environment.Offload(slack, work, done)
+func newStalledCommitEnvironment(replica *testReplica) *stalledCommitEnvironment {
+	return &stalledCommitEnvironment{replica.env, replica, replica.counters.StateCommits}
+}
+
+func (e *stalledCommitEnvironment) Offload(work, done func()) {
+	if e.commitCount == e.replica.counters.StateCommits {
+		e.Environment.Offload(work, done)
 	}
+	e.commitCount = e.replica.counters.StateCommits
 }
 
 func TestLeaderWithStalledStateCommitHandsOver(t *testing.T) {
@@ -26,7 +36,7 @@ func TestLeaderWithStalledStateCommitHandsOver(t *testing.T) {
 		g := newTestGroup(t, seed, 4, func(config *Config) { config.CommitBytes = 256 })
 		leader := g.waitForLeader()
 		g.commitNext()
-		leader.env = stalledCommitEnvironment{leader.env}
+		leader.env = newStalledCommitEnvironment(leader)
 		stopLoad := g.startLoad(20 * time.Millisecond)
 		g.waitUntil("stall", 10*time.Second, leader.isCommitBehind)
 		g.waitUntil("handover", 3*time.Second, func() bool { return g.findLeader() != leader })
@@ -121,7 +131,7 @@ func TestStalledLeaderDoesNotHandOverToAStalledFollower(t *testing.T) {
 		leader := g.waitForLeader()
 		stalled := append(g.getOthers(leader)[:(len(g.replicas)-3)/2], leader)
 		for _, replica := range stalled {
-			replica.env = stalledCommitEnvironment{replica.env}
+			replica.env = newStalledCommitEnvironment(replica)
 		}
 		stopLoad := g.startLoad(20 * time.Millisecond)
 		g.waitUntil("stall", 10*time.Second, leader.isCommitBehind)
@@ -136,7 +146,7 @@ func TestStalledLeaderDoesNotHandOverToAStalledFollower(t *testing.T) {
 // stalledDiskEnvironment never runs offloaded work.
 type stalledDiskEnvironment struct{ actor.Environment }
 
-func (stalledDiskEnvironment) Offload(time.Duration, func(), func()) {}
+func (stalledDiskEnvironment) Offload(func(), func()) {}
 
 func TestReadsDoNotRepeatTheEntriesOfAnUnansweredProbe(t *testing.T) {
 	t.Parallel()

@@ -395,7 +395,7 @@ func (r *Replica) finishRecovery() {
 	r.env.Logger().Info("replica is current", "ledger", r.config.Ledger, "height", r.applied.height)
 	// In a later history, the discarded data may have the only copy of the lost blocks.
 	if getHistory(r.hardState.Term) == 0 {
-		r.offloadDiskJob(0, r.config.Disk.RemoveDiscarded, func(err error) {
+		r.offloadDiskJob(r.config.Disk.RemoveDiscarded, func(err error) {
 			if err != nil {
 				r.env.Logger().Warn("cannot delete the discarded data", "ledger", r.config.Ledger, "error", err)
 			}

@@ -176,8 +176,17 @@ func (r *Replica) WatchBlocks(changed func()) (cancel func()) {
 	}
 }
 
-// Close hands over the leadership, commits the state unless a commit is in progress, and ends all
-// requests. It does not close the disk. It must not be called from one of the replica's callbacks.
+// PauseBetweenEntries stops applying at the next end of a log entry and then calls done, so that Close can commit the
+// state. That takes up to Config.EntrySpan plus maxApplyDelay. done may never be called after a fault.
+func (r *Replica) PauseBetweenEntries(done func()) {
+	r.runEvent(func() {
+		r.pipeline.pause = entryPause{isRequested: true, done: done}
+		r.pipeline.pause.advance(&r.applied)
+	})
+}
+
+// Close hands over the leadership and ends all requests. It commits the state, unless a commit is in progress or an
+// entry is applied in part. It does not close the disk. It must not be called from one of the replica's callbacks.
 func (r *Replica) Close() {
 	r.runEvent(func() {
 		r.handOverLeadership()
@@ -302,9 +311,9 @@ func (r *Replica) discardSession() {
 }
 
 // offload runs work concurrently, then done unless the session was discarded in between.
-func (r *Replica) offload(slack time.Duration, work, done func()) {
+func (r *Replica) offload(work, done func()) {
 	generation := r.generation
-	r.env.Offload(slack, work, func() {
+	r.env.Offload(work, func() {
 		if generation == r.generation {
 			r.runEvent(done)
 		}
@@ -313,12 +322,12 @@ func (r *Replica) offload(slack time.Duration, work, done func()) {
 
 // offloadDiskJob runs work, which uses the disk, concurrently and then done. The disk is not
 // replaced in between, but the session may be discarded.
-func (r *Replica) offloadDiskJob(slack time.Duration, work func() error, done func(err error)) {
+func (r *Replica) offloadDiskJob(work func() error, done func(err error)) {
 	var err error
 	r.diskJobCount++
 	startedAt := r.env.Elapsed()
 	r.diskJobStarts = append(r.diskJobStarts, startedAt)
-	r.env.Offload(slack, func() { err = work() }, func() {
+	r.env.Offload(func() { err = work() }, func() {
 		r.diskJobCount--
 		index := slices.Index(r.diskJobStarts, startedAt)
 		r.diskJobStarts = slices.Delete(r.diskJobStarts, index, index+1)

@@ -18,13 +18,13 @@ type slowDiskEnvironment struct {
 	syncCount uint64
 }
 
-func (e *slowDiskEnvironment) Offload(slack time.Duration, work, done func()) {
+func (e *slowDiskEnvironment) Offload(work, done func()) {
 	if e.syncCount == e.replica.counters.LogSyncs {
-		e.Environment.Offload(slack, work, done)
+		e.Environment.Offload(work, done)
 		return
 	}
 	e.syncCount = e.replica.counters.LogSyncs
-	e.After(e.delay, func() { e.Environment.Offload(slack, work, done) })
+	e.After(e.delay, func() { e.Environment.Offload(work, done) })
 }
 
 func delayLogWrites(delay time.Duration, replicas ...*testReplica) {

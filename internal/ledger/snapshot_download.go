@@ -68,7 +68,7 @@ func (r *Replica) writeChunk(peer *member, chunk snapshotChunk) {
 	download := r.download
 	download.isWriting = true
 	var position storage.Position
-	r.offloadDiskJob(0, func() error {
+	r.offloadDiskJob(func() error {
 		_, err := download.writer.Write(chunk.data)
 		if err == nil && chunk.isLast {
 			position, err = download.writer.Seal()

@@ -64,7 +64,7 @@ func (r *Replica) readNextChunk(peer *member) {
 	upload.chunk.data, upload.isReading, upload.readTickCount = nil, true, 0
 	data := make([]byte, r.config.SnapshotChunkBytes)
 	isLast := false
-	r.offloadDiskJob(0, func() (err error) {
+	r.offloadDiskJob(func() (err error) {
 		// io.ReadFull would not tell the end of the stream from a truncated file below it.
 		size := 0
 		for size < len(data) && err == nil {

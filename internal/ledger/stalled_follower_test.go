@@ -13,19 +13,19 @@ import (
 // stalledJobEnvironment never runs the offloaded work for which isStalled is true.
 type stalledJobEnvironment struct {
 	actor.Environment
-	isStalled func(slack time.Duration) bool
+	isStalled func() bool
 }
 
-func (e stalledJobEnvironment) Offload(slack time.Duration, work, done func()) {
-	if !e.isStalled(slack) {
-		e.Environment.Offload(slack, work, done)
+func (e stalledJobEnvironment) Offload(work, done func()) {
+	if !e.isStalled() {
+		e.Environment.Offload(work, done)
 	}
 }
 
 // stallTransfers stalls the first job of each snapshot transfer that is stored in current.
 func stallTransfers[Transfer any](replica *testReplica, current **Transfer) {
 	var previous *Transfer
-	replica.env = stalledJobEnvironment{replica.env, func(time.Duration) bool {
+	replica.env = stalledJobEnvironment{replica.env, func() bool {
 		isNew := *current != nil && *current != previous
 		previous = *current
 		return isNew
@@ -153,7 +153,7 @@ func TestHandoverSkipsAStalledFollower(t *testing.T) {
 			stallDisk(replica)
 			g.submitNext(g.findLeader())
 		case "state":
-			replica.env = stalledCommitEnvironment{replica.env}
+			replica.env = newStalledCommitEnvironment(replica)
 			defer g.startLoad(20 * time.Millisecond)()
 			g.waitUntil("stall", 10*time.Second, replica.isCommitBehind)
 		case "close":
@@ -193,11 +193,16 @@ func TestStalledLeaderSkipsAFollowerThatAppliesButDoesNotWrite(t *testing.T) {
 		})
 		g.checkConvergence()
 		leader := g.waitForLeader()
-		leader.env = stalledCommitEnvironment{leader.env}
+		leader.env = newStalledCommitEnvironment(leader)
 		g.startLoad(20 * time.Millisecond)
 		g.waitUntil("stall", 20*time.Second, leader.isCommitBehind)
 		follower := g.getOthers(leader)[0]
-		follower.env = stalledJobEnvironment{follower.env, func(slack time.Duration) bool { return slack == 0 }}
+		syncCount := follower.counters.LogSyncs
+		follower.env = stalledJobEnvironment{follower.env, func() bool {
+			isLogWrite := follower.counters.LogSyncs != syncCount
+			syncCount = follower.counters.LogSyncs
+			return isLogWrite
+		}}
 		if g.waitForSuccessor(leader, 3*time.Second) == follower {
 			t.Fatalf("%s leads although its log is stalled", follower.name)
 		}

@@ -29,6 +29,9 @@ import (
 	"github.com/fallowmere/hopgate/registry"
 )
 
+// entryEndTimeout bounds the wait for Replica.PauseBetweenEntries.
+const entryEndTimeout = 1500 * time.Millisecond
+
 // shutdownTimeout is the time that the responses in progress get at a graceful stop.
 const shutdownTimeout = 200 * time.Millisecond
 
@@ -70,7 +73,7 @@ func (n *node) runReplica(ctx context.Context, limits resources) (err error) {
 		stopServing()
 	}()
 	err = n.serve(serving)
-	_ = n.runEvent(context.Background(), replica.Close) // Runtime.Close returns the runtime's failure.
+	n.closeReplica(replica)
 	shutdown, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
 	defer cancel()
 	if server.Shutdown(shutdown) != nil {
@@ -80,6 +83,18 @@ func (n *node) runReplica(ctx context.Context, limits resources) (err error) {
 		err = errors.Join(err, fmt.Errorf("serve the API: %w", failure))
 	}
 	return errors.Join(err, n.runtime.Close())
+}
+
+// closeReplica lets replica finish its log entry first, so that its next start replays nothing.
+func (n *node) closeReplica(replica *ledger.Replica) {
+	isPaused := make(chan struct{})
+	n.runtime.Post(func() { replica.PauseBetweenEntries(func() { close(isPaused) }) })
+	select {
+	case <-isPaused:
+	case <-n.runtime.Done():
+	case <-time.After(entryEndTimeout):
+	}
+	_ = n.runEvent(context.Background(), replica.Close) // Runtime.Close returns the runtime's failure.
 }
 
 func (n *node) openGateway(

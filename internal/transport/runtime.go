@@ -264,7 +264,7 @@ func (e environment) After(delay time.Duration, callback func()) actor.Timer {
 	return e.runtime.addTimer(delay, callback)
 }
 
-func (e environment) Offload(_ time.Duration, work, done func()) {
+func (e environment) Offload(work, done func()) {
 	if r := e.runtime; !r.isStopped {
 		r.startJob(func() {
 			work()

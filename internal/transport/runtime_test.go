@@ -42,7 +42,7 @@ func TestPostsRunInOrderAndOffloadDoesNotBlockThem(t *testing.T) {
 	process := newTestNetwork(t).startProcess("a", "")
 	release, results := make(chan struct{}), make(chan []int)
 	var order []int
-	process.Post(func() { process.environment.Offload(0, func() { <-release }, func() { results <- order }) })
+	process.Post(func() { process.environment.Offload(func() { <-release }, func() { results <- order }) })
 	for index := range 3 * postQueueSize {
 		process.Post(func() { order = append(order, index) })
 	}
@@ -60,7 +60,7 @@ func TestFailStopsEventsAndFrames(t *testing.T) {
 	failure, isWorkFinished := errors.New("disk failed"), false
 	a.Post(func() {
 		a.environment.After(0, func() { t.Error("timer ran after Fail") })
-		a.environment.Offload(0, func() { <-a.Done(); isWorkFinished = true }, func() { t.Error("completion ran after Fail") })
+		a.environment.Offload(func() { <-a.Done(); isWorkFinished = true }, func() { t.Error("completion ran after Fail") })
 		a.environment.Fail(failure)
 		a.environment.Send("b", []byte("after"))
 	})

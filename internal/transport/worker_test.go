@@ -16,7 +16,7 @@ func TestTimerRunsWhileAJobOccupiesTheOnlyProcessor(t *testing.T) {
 		// The Go runtime's monitor thread goes to sleep during this delay.
 		environment.After(100*time.Millisecond, func() {
 			environment.After(time.Millisecond, func() { hasFired.Store(true) })
-			environment.Offload(0, func() {
+			environment.Offload(func() {
 				deadline := time.Now().Add(5 * time.Second)
 				for !hasFired.Load() && time.Now().Before(deadline) {
 					continue

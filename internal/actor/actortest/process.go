@@ -132,7 +132,7 @@ func (i *incarnation) After(delay time.Duration, callback func()) actor.Timer {
 }
 
 // Offload runs work and done as two events, so that a crash can fall before or between them.
-func (i *incarnation) Offload(_ time.Duration, work, done func()) {
+func (i *incarnation) Offload(work, done func()) {
 	i.scheduleOffloadStep(func() {
 		work()
 		i.scheduleOffloadStep(done)

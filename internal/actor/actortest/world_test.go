@@ -99,7 +99,7 @@ func TestTimersAndClocks(t *testing.T) {
 
 func TestCrashEndsEventsAndHintsPeers(t *testing.T) {
 	world, a, b := startPair(actortest.Options{})
-	a.Offload(0, a.createCallback("work"), a.createCallback("done"))
+	a.Offload(a.createCallback("work"), a.createCallback("done"))
 	world.RunUntil(func() bool { return len(a.events) > 0 }, time.Second)
 	a.After(time.Millisecond, a.createCallback("timer"))
 	a.Send("b", []byte("last"))
