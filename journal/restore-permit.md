@@ -34,7 +34,7 @@ The rewritten test of the witness path showed that. The truncation now marks suc
 
 The permit is consumed before the campaign. A crash between the two loses it, which costs another restore. The other order could release copies twice.
 
-A restore of a ledger with enough originals needs no permit, and its leader discards it. A leader on another host cannot, so `ledger finish-restore` discards it too.
+A restore of a ledger with enough originals, or with a forced recovery, needs no permit, and its leader discards it. A leader on another host cannot, so `ledger finish-restore` discards it too.
 An operator who omits that step keeps an unused permit. It releases later copies only if that operator then runs the command instead of a restore.
 Requiring the permit on originals would close that, but a group with enough originals sets the data of an unverified term aside, by design.
 

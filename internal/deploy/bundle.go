@@ -206,7 +206,7 @@ func (b *Bundler) writeInitialMark(staging netdir.Directory, name string, option
 	case err != nil:
 		return err
 	case isPermitted || options.RepeatsMarks:
-		return staging.SaveInitialMark(name)
+		return staging.SavePortableInitialMark(name)
 	case options.OnOmittedMark != nil:
 		options.OnOmittedMark()
 	}

@@ -10,15 +10,32 @@ import (
 	"github.com/fallowmere/hopgate/internal/atomicfile"
 )
 
-// GetInitialMarkPath returns the path of an empty file that makes the first start of the replica called name
+// GetInitialMarkPath returns the path of a file that makes the first start of the replica called name
 // create the disk of a new ledger. A copy of it overwrites no file of a replica that has started.
 func (d Directory) GetInitialMarkPath(name string) string {
 	return filepath.Join(d.GetDataDirectory(name), "INITIAL")
 }
 
-// SaveInitialMark creates the file at GetInitialMarkPath.
+// SaveInitialMark creates the file at GetInitialMarkPath, so that IsInitialMarkCopied recognizes its copies.
 func (d Directory) SaveInitialMark(name string) error {
+	return saveOwnIdentity(d.GetInitialMarkPath(name))
+}
+
+// SavePortableInitialMark is SaveInitialMark for a bundle, which is copied to its host. The file is empty.
+func (d Directory) SavePortableInitialMark(name string) error {
 	return atomicfile.Write(d.GetInitialMarkPath(name), nil, 0o600)
+}
+
+// IsInitialMarkCopied reports whether the file at GetInitialMarkPath is a copy of one from SaveInitialMark, whose
+// original may have started the ledger.
+func (d Directory) IsInitialMarkCopied(name string) (bool, error) {
+	file, err := os.Open(d.GetInitialMarkPath(name))
+	if err != nil {
+		return false, err
+	}
+	defer file.Close()
+	status, err := file.Stat()
+	return err == nil && status.Size() > 0 && !containsOwnIdentity(file), err
 }
 
 // RemoveInitialMark removes the file at GetInitialMarkPath, and the data directory if that leaves it empty.

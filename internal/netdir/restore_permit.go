@@ -3,12 +3,9 @@ package netdir
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 
-	"github.com/fallowmere/hopgate/internal/atomicfile"
-	"github.com/fallowmere/hopgate/internal/fileid"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -26,17 +23,7 @@ func (d Directory) getRestorePermitPath(ledger string, incarnation ir.Incarnatio
 
 // SaveRestorePermit creates the permit for incarnation of the ledger with that name.
 func (d Directory) SaveRestorePermit(ledger string, incarnation ir.Incarnation) error {
-	path := d.getRestorePermitPath(ledger, incarnation)
-	if err := atomicfile.Write(path, nil, 0o600); err != nil {
-		return err
-	}
-	file, err := os.OpenFile(path, os.O_WRONLY, 0)
-	if err != nil {
-		return err
-	}
-	identity, identityErr := fileid.Read(file.Fd())
-	_, err = file.WriteString(identity.String())
-	return errors.Join(identityErr, err, file.Sync(), file.Close())
+	return saveOwnIdentity(d.getRestorePermitPath(ledger, incarnation))
 }
 
 // HasRestorePermit reports whether the permit of SaveRestorePermit is readable and valid.
@@ -68,10 +55,4 @@ func (d Directory) ConsumeRestorePermit(ledger string, incarnation ir.Incarnatio
 		return false, nil
 	}
 	return err == nil, err
-}
-
-func containsOwnIdentity(file *os.File) bool {
-	identity, identityErr := fileid.Read(file.Fd())
-	content, err := io.ReadAll(file)
-	return identityErr == nil && err == nil && identity.Matches(string(content))
 }

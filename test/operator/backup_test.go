@@ -5,8 +5,19 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/internal/testnet"
 )
+
+// copyUnstartedNetwork is copyNetwork for a copy that starts some of the ledgers, as their host would.
+func copyUnstartedNetwork(t *testing.T, source *testnet.Network) *testnet.Network {
+	t.Helper()
+	host := copyNetwork(t, source)
+	for name := range netdir.MapReplicasToLedgers(source.LoadRegistry()) {
+		host.RequireNoError(host.Directory.SavePortableInitialMark(name))
+	}
+	return host
+}
 
 func copyNetwork(t *testing.T, source *testnet.Network) *testnet.Network {
 	t.Helper()

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/fallowmere/hopgate/internal/health"
+	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/internal/testnet"
 )
@@ -73,4 +74,20 @@ func TestRemedyForStoppedReplicasWorksOnTheirHosts(t *testing.T) {
 		}
 	}
 	waitUntilAllServe(t, d.Network)
+}
+
+// A host gets its first bundle as a copy, so the second copy has the files of the first.
+func TestKnownIssueFirstBundleThatIsInstalledAgainReusesIDs(t *testing.T) {
+	t.Parallel()
+	network, bundle := testnet.Init(t, testnet.Options{Topology: pairTopology}), t.TempDir()+"/bundle"
+	network.MustRun("bundle", "--host", "local", "--output", bundle)
+	var ids []string
+	for range 2 {
+		host := testnet.New(t, "")
+		copyDirectory(t, netdir.Directory(bundle), host.Directory)
+		host.MustRun("up")
+		ids = append(ids, network.MustRun("send", "--from", "a", "--to", "b", "--payload", "x"))
+		host.MustRun("down")
+	}
+	knownissue.Expect(t, ids[0] == ids[1], "a first bundle that is installed on every host again starts the ledgers anew")
 }

@@ -15,7 +15,7 @@ import (
 func startWithUnsharedRevision(t *testing.T, setupCommands ...[]string) (first, second *testnet.Network) {
 	t.Helper()
 	first = testnet.Init(t, testnet.Options{Topology: pairTopology})
-	second = copyNetwork(t, first)
+	second = copyUnstartedNetwork(t, first)
 	startWithoutWitness(t, first, "a", "b")
 	for _, arguments := range setupCommands {
 		first.MustRun(arguments...)

@@ -64,20 +64,21 @@ func TestRevokedLeaderLosesItsLedger(t *testing.T) {
 	}
 }
 
+func (d *deployment) moveReplica(name, host string) {
+	waitUntilAllServe(d.t, d.Network)
+	d.getHost(name).MustRun("down", name)
+	d.MustRun("replica", "replace", name, "--host", host, "--address", "127.0.0.1")
+	d.installBundle(host)
+	d.hosts[host].MustRun("up", name)
+}
+
 func TestReplicaMovesAwayAndBack(t *testing.T) {
 	t.Parallel()
 	d := startDeployment(t)
 	client := testnet.New(t, "")
 	d.MustRun("bundle", "--client", netdir.DefaultClient, "--output", string(client.Directory))
 	firstName, first := d.LoadRegistry().GetProcess("a-r1").Host, d.getHost("a-r1")
-	moveReplica := func(host string) {
-		waitUntilAllServe(t, d.Network)
-		d.getHost("a-r1").MustRun("down", "a-r1")
-		d.MustRun("replica", "replace", "a-r1", "--host", host, "--address", "127.0.0.1")
-		d.installBundle(host)
-		d.hosts[host].MustRun("up", "a-r1")
-	}
-	moveReplica("spare")
+	d.moveReplica("a-r1", "spare")
 	// The first host has the revoked certificate of a-r1, and the client's bundle has no revision.
 	waitUntilAllServe(t, first)
 	waitUntilAllServe(t, client)
@@ -86,7 +87,7 @@ func TestReplicaMovesAwayAndBack(t *testing.T) {
 		t.Errorf("the configuration lacks the address %s of a-r1:\n%s", address, config)
 	}
 	requireFailure(t, first.Run("up", "a-r1"), "was replaced")
-	moveReplica(firstName)
+	d.moveReplica("a-r1", firstName)
 	requireEmptyStart(t, first, "a-r1")
 	d.sendMessage()
 }

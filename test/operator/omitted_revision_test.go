@@ -31,7 +31,7 @@ func TestArchiveKeepsProofsUnderARevisionThatAMoveOmits(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			first := testnet.Init(t, testnet.Options{Topology: pairTopology})
-			second, output := copyNetwork(t, first), t.TempDir()
+			second, output := copyUnstartedNetwork(t, first), t.TempDir()
 			moveSequencer := func() {
 				startWithoutWitness(t, second, "b", "a")
 				second.MustRun("registry", "move-sequencer", "b", "--timeout", "2s")
@@ -65,7 +65,7 @@ ledgers:
 - {name: b, replicas: 4, finality_delay_ms: 50}
 - {name: c, replicas: 4, finality_delay_ms: 50}
 links: [{between: [a, b], protocol: light_client}, {between: [a, c], protocol: light_client}]`})
-	second = copyNetwork(t, first)
+	second = copyUnstartedNetwork(t, first)
 	startWithoutWitness(t, first, "c", "a")
 	first.MustRun("ledger", "restore", "a", "b", "--timeout", "2s")
 	first.MustRun("down")
@@ -98,7 +98,7 @@ func TestHigherTermEndsTheForkOfRestoresWithDisjointSurvivors(t *testing.T) {
 func startWithOmittedHandover(t *testing.T, isConfirmed bool) (first, second *testnet.Network) {
 	t.Helper()
 	first = testnet.Init(t, testnet.Options{Topology: pairTopology})
-	second = copyNetwork(t, first)
+	second = copyUnstartedNetwork(t, first)
 	startWithoutWitness(t, first, "a", "b")
 	for _, name := range listReplicas("a") {
 		first.MustRun("chaos", "snapshot", name)

@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/fallowmere/hopgate/internal/health"
-	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/testnet"
 )
 
@@ -143,17 +142,34 @@ func TestAwaitRestoreMarksVolumeSnapshots(t *testing.T) {
 	f.requireNextID("a/b/inbox/10000000000001")
 }
 
-// The copy's files equal those of a first start from a directory that was moved after `init`.
-func TestKnownIssueCopyFromBeforeTheFirstStartReusesIDs(t *testing.T) {
-	t.Parallel()
+// startCopyFromBeforeTheFirstStart replaces the network directory with a copy from before its first `up`. With hasRun,
+// the original has saved a message.
+func startCopyFromBeforeTheFirstStart(t *testing.T, hasRun bool) *fixture {
 	f := &fixture{t: t, backupDirectory: t.TempDir(), Network: testnet.Init(t, testnet.Options{Topology: fixtureTopology})}
 	f.copyTree(string(f.Directory), f.backupDirectory)
-	f.runCommand("up")
-	lost := f.runCommand("send --from a --to b --payload lost")
-	f.runCommand("down")
+	if hasRun {
+		f.runCommand("up")
+		f.requireNextID("a/b/inbox/1")
+		f.runCommand("down")
+	}
 	f.RequireNoError(os.RemoveAll(string(f.Directory)))
 	f.copyTree(f.backupDirectory, string(f.Directory))
-	f.Run("up")
-	id := strings.TrimSpace(f.Run("send", "--from", "a", "--to", "b", "--payload", "next").Stdout)
-	knownissue.Expect(t, id == lost, "a copy of the network directory from before its first up starts the ledgers anew")
+	f.requireFailure("`hopgate ledger restore a b`", "up")
+	return f
+}
+
+func TestCopyFromBeforeTheFirstStartServesOnlyAfterARestore(t *testing.T) {
+	t.Parallel()
+	f := startCopyFromBeforeTheFirstStart(t, true)
+	f.requireFailure("", "send --from a --to b --payload refused --request-timeout 1s")
+	f.applyCopyRemedy()
+	f.requireNextID("a/b/inbox/10000000000001")
+}
+
+func TestMovedDirectoryStartsAfterAForcedRecovery(t *testing.T) {
+	t.Parallel()
+	f := startCopyFromBeforeTheFirstStart(t, false)
+	f.runCommand("down")
+	f.runCommand("up --force-recovery")
+	f.requireNextID("a/b/inbox/1")
 }
