@@ -108,6 +108,9 @@ func startWithOmittedHandover(t *testing.T, isConfirmed bool) (first, second *te
 	}
 	first.MustRun("registry", "rotate-operator", "--timeout", "5s")
 	first.MustRun("client", "add", "first", "--timeout", "5s")
+	if isConfirmed {
+		testnet.WaitUntil(t, "the handover is final", func() bool { return first.Run("registry", "resume").ExitCode == 0 })
+	}
 	first.MustRun("down")
 	startWithoutWitness(t, second, "b", "a")
 	second.MustRun("registry", "move-sequencer", "b", "--timeout", "2s")
@@ -116,20 +119,19 @@ func startWithOmittedHandover(t *testing.T, isConfirmed bool) (first, second *te
 	return first, second
 }
 
-func requireHealthText(t *testing.T, network *testnet.Network, expected string) {
+// waitForHealthText repeats health, which reports no fork if its read of a ledger's revisions fails.
+func waitForHealthText(t *testing.T, network *testnet.Network, expected string) {
 	t.Helper()
-	if report := network.Run("health").Stdout; !strings.Contains(report, expected) {
-		t.Errorf("health prints %q, expected %q", report, expected)
-	}
+	testnet.WaitUntil(t, "health prints "+expected, func() bool { return strings.Contains(network.Run("health").Stdout, expected) })
 }
 
 func TestRemedyOfHealthEndsTheForkOfALostHandover(t *testing.T) {
 	t.Parallel()
 	first, second := startWithOmittedHandover(t, true)
-	requireHealthText(t, second, "make another ledger answer")
+	waitForHealthText(t, second, "make another ledger answer")
 	startWithoutWitness(t, second, "b", "a")
-	requireHealthText(t, first, "in the directory that moved the sequencer")
-	requireHealthText(t, second, "`hopgate ledger restore a`")
+	waitForHealthText(t, first, "in the directory that moved the sequencer")
+	waitForHealthText(t, second, "`hopgate ledger restore a`")
 	submitMove(t, first, second)
 	first.MustRun("send", "--from", "a", "--to", "b", "--payload", "x") // A replaced key could have signed that move.
 	requireRestoreEndsFork(t, first, second)
@@ -182,7 +184,7 @@ func TestResumeConfirmsAHandoverOnceASecondLedgerHasIt(t *testing.T) {
 	if output := network.MustRun("registry", "rotate-operator"); !strings.Contains(output, remedy) {
 		t.Errorf("rotate-operator prints %q, expected %q", output, remedy)
 	}
-	requireHealthText(t, network, remedy)
+	waitForHealthText(t, network, remedy)
 	network.MustRun("up")
 	network.MustRun("registry", "resume")
 	if network.LoadRegistry().HasProvisionalHandover() {
