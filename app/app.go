@@ -89,7 +89,7 @@ type Context interface {
 	Set(key string, value []byte)
 	// Delete removes key.
 	Delete(key string)
-	// Append adds a non-empty record to the queue and returns its index.
+	// Append adds a copy of a non-empty record to the queue and returns its index.
 	Append(record []byte) uint64
 	// Release drops the queue's records with an index below before.
 	Release(before uint64)

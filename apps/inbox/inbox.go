@@ -5,6 +5,7 @@ package inbox
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/fallowmere/hopgate/app"
@@ -23,7 +24,7 @@ const (
 	maxPageBytes = 512 << 10
 )
 
-// Application implements app.Application.
+// Application implements app.Application. It never changes a message's payload, so the gateway passes no copy.
 type Application struct{}
 
 // Name implements app.Application.
@@ -38,11 +39,16 @@ func (Application) ProvideCursors() {}
 // GetQueueQuota implements app.QueueLimiter.
 func (Application) GetQueueQuota() uint64 { return QuotaBytes }
 
+var recordBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // OnMessage appends message to the inbox.
 func (Application) OnMessage(ctx app.Context, message app.Message) ([]byte, error) {
-	record := wire.AppendUint(wire.AppendBytes(append(make([]byte, 0, 64+len(message.Payload)), version), message.ID.Source), message.ID.Sequence)
+	buffer := recordBuffers.Get().(*[]byte)
+	defer recordBuffers.Put(buffer)
+	record := wire.AppendUint(wire.AppendBytes(append((*buffer)[:0], version), message.ID.Source), message.ID.Sequence)
 	record = wire.AppendBool(wire.AppendBytes(wire.AppendBytes(record, message.Sender), message.Channel), message.Ordered)
 	record = wire.AppendBytes(wire.AppendUint(record, message.Deadline.UnixMilli()), message.Payload)
+	*buffer = record
 	if ctx.Queue().Size()+uint64(len(record)) > QuotaBytes {
 		return nil, app.Deferf("the inbox is full (%d bytes); its consumer must commit a cursor", QuotaBytes)
 	}

@@ -19,14 +19,14 @@ func (g *Gateway) applyDelivery(delivery *ir.Delivery, prepared *prepare.Transac
 	decisionCount := len(g.destination.ListDecisions())
 	for index, packet := range prepared.Arrival.Packets {
 		checked := &prepared.Packets[index]
-		err := checked.Err
-		if !checked.IsTerminal {
-			err = g.links.ForwardPacket(packet, checked.Header.ID, transitOwner)
-		} else if err == nil {
-			err = g.receivePacket(packet, &checked.Header)
-		}
-		if err != nil {
-			g.block.RefusePacket(packet, &checked.Header, err)
+		if checked.Header == nil {
+			if err := g.links.ForwardPacket(packet, checked.TransitID, transitOwner); err != nil {
+				g.block.RefusePacket(packet, &ir.Header{ID: checked.TransitID}, err)
+			}
+		} else if checked.Err != nil {
+			g.block.RefusePacket(packet, checked.Header, checked.Err)
+		} else if err := g.receivePacket(packet, checked.Header); err != nil {
+			g.block.RefusePacket(packet, checked.Header, err)
 		}
 	}
 	if len(g.destination.ListDecisions()) > decisionCount && g.block.HasRulesV4() {

@@ -43,7 +43,7 @@ type Result struct {
 	// Statement is the block's checkpoint if it must be certified and published at once, else nil.
 	Statement []byte
 	// Publish returns what subscribers of topic receive with the certified Statement, or nil for
-	// nothing. It is set with Statement and stays valid after later blocks.
+	// nothing. It is set with Statement and is valid until the next Apply. Its results stay valid.
 	Publish func(topic Topic) []byte
 	// HeightOffset is added to the block's height in its publications. It increases when a ledger is
 	// restored after a rollback, so that subscribers do not drop them as repeats.

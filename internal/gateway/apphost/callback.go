@@ -45,7 +45,7 @@ func (h *Host) runCallback(call *callback) bool {
 	_, _, err := h.runHandler(application, call.owner, 0, func(ctx app.Context) ([]byte, error) {
 		outcome := ir.Outcome{Verdict: call.outcome.Verdict, Result: bytes.Clone(call.outcome.Result)}
 		return nil, application.handlers.OnOutcome(h.restrictCallback(ctx, call.header.ID.Sequence),
-			h.newMessage(&call.header, call.payload), outcome)
+			h.newMessage(application, &call.header, call.payload), outcome)
 	})
 	switch {
 	case err == nil:

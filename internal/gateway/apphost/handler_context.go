@@ -11,6 +11,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/fallowmere/hopgate/app"
+	"github.com/fallowmere/hopgate/apps/inbox"
 	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/statemachine"
@@ -149,12 +150,16 @@ func (h *Host) nameMessage(id ir.MessageID) app.MessageID {
 	}
 }
 
-// newMessage copies payload, whose bytes the gateway still has to store and hash.
-func (h *Host) newMessage(header *ir.Header, payload []byte) app.Message {
+// newMessage copies payload, whose bytes the gateway still has to store and hash. Only the built-in inbox is known
+// not to change them.
+func (h *Host) newMessage(receiver *Application, header *ir.Header, payload []byte) app.Message {
+	if _, isInbox := receiver.handlers.(inbox.Application); !isInbox {
+		payload = bytes.Clone(payload)
+	}
 	return app.Message{
 		ID: h.nameMessage(header.ID), Sender: header.Sender, Channel: header.Channel,
 		Ordered:  header.ChannelSequence > 0,
-		Deadline: header.Deadline.Std().UTC(), Payload: bytes.Clone(payload), Version: header.GetApplicationVersion(),
+		Deadline: header.Deadline.Std().UTC(), Payload: payload, Version: header.GetApplicationVersion(),
 	}
 }
 

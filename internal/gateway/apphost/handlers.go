@@ -29,7 +29,7 @@ func (h *Host) RunMessage(packet *ir.Packet, header *ir.Header) (_ ir.Outcome, i
 			return nil, err
 		}
 		h.handler.payload = packet.Payload
-		return application.handlers.OnMessage(ctx, h.newMessage(header, packet.Payload))
+		return application.handlers.OnMessage(ctx, h.newMessage(application, header, packet.Payload))
 	})
 	h.chargeQueueShare(application, header, queueSize)
 	outcome := ir.Outcome{Verdict: ir.VerdictExecuted, Result: result}

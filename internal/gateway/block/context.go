@@ -54,9 +54,8 @@ type Context struct {
 	Effects hash.Hash
 	// IsIncarnationEnded is set, for the rest of the block, by a revision that restores this ledger.
 	IsIncarnationEnded bool
-	// Record and Encoder are memory that any part reuses to encode what a queue copies at once.
-	Record  []byte
-	Encoder ir.Encoder
+	// Record is memory that any part reuses to encode what a queue copies at once.
+	Record []byte
 
 	// events holds the block's header and eventCount events.
 	events     []byte

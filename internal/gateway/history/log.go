@@ -32,6 +32,8 @@ type Log struct {
 	checkpoints, events, records, outcomes statemachine.Queue
 	// settled has the current block's outcomes that are in no record yet.
 	settled outcomelog.Encoder
+	// encoder is memory that AppendRecord reuses.
+	encoder ir.Encoder
 	// recordCheckpoints ends with the checkpoint of the last history record, and retains one more than records.
 	recordCheckpoints statemachine.Queue
 }
@@ -66,9 +68,9 @@ func (l *Log) StartEntry() { clear(l.state.StoredCovers) }
 // AppendRecord stores the decisions of the current block with their covers, and returns their stored index.
 func (l *Log) AppendRecord(history *ir.History) uint64 {
 	l.state.StoredCovers.AttachCovers(history, l.records.Next())
-	l.block.Record = l.block.Encoder.AppendHistory(l.block.Record[:0], history)
-	historyIndex := l.records.AppendDerived(l.block.Record, statemachine.Derivation{Sources: l.block.Encoder.GetSources()})
-	l.block.Encoder.Reset()
+	l.block.Record = l.encoder.AppendHistory(l.block.Record[:0], history)
+	historyIndex := l.records.AppendDerived(l.block.Record, statemachine.Derivation{Sources: l.encoder.GetSources()})
+	l.encoder.Reset()
 	if l.block.HasRulesV4() {
 		l.recordCheckpoints.Append(history.Checkpoint.Encode())
 	}

@@ -1,8 +1,6 @@
 package links
 
 import (
-	"slices"
-
 	"github.com/fallowmere/hopgate/internal/gateway/collections"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/linkquery"
@@ -67,12 +65,13 @@ func (t *Table) EnqueuePacket(packet *ir.Packet) {
 }
 
 // MakeBatches turns the block's packets into deliveries, which the caller passes to SealCheckpoint and then to
-// StoreBatches. Their bodies are in the block's Encoder until then.
+// StoreBatches. Their bodies are valid until its next call.
 func (t *Table) MakeBatches() (deliveries []*ir.Delivery) {
-	t.block.Encoder.Chain = t.getChain()
+	t.encoder.Reset()
+	t.encoder.Chain = t.getChain()
 	for _, link := range t.state.Outbound {
 		if len(link.packets) > 0 {
-			deliveries = t.block.Encoder.AppendDeliveries(deliveries, link.Link, link.batches.Next(), link.packets)
+			deliveries = t.encoder.AppendDeliveries(deliveries, link.Link, link.batches.Next(), link.packets)
 			link.Packets += uint64(len(link.packets))
 			link.packets = collections.ResetSlice(link.packets)
 		}
@@ -85,10 +84,8 @@ func (t *Table) StoreBatches(deliveries []*ir.Delivery) {
 	for _, delivery := range deliveries {
 		t.appendBatch(delivery, t.block.Registry.GetProfile(delivery.Link).Link.ChallengeWindow)
 	}
-	t.block.Encoder.Reset()
 }
 
-// appendBatch stores delivery, and points its Body to the stored copy, which outlives the block.
 func (t *Table) appendBatch(delivery *ir.Delivery, age ir.Duration) {
 	t.block.Record = delivery.Append(t.block.Record[:0])
 	l := t.outbound[delivery.Link]
@@ -106,7 +103,6 @@ func (t *Table) appendBatch(delivery *ir.Delivery, age ir.Duration) {
 		l.OldestHeight = delivery.Checkpoint.Height
 		l.OldestTime = delivery.Checkpoint.Time
 	}
-	delivery.Body = slices.Clone(delivery.Body)
 }
 
 // release drops the batches with a sequence below before.

@@ -29,6 +29,8 @@ type Table struct {
 	// outbound and inbound index state.
 	outbound map[ir.LinkID]*outboundLink
 	inbound  map[ir.LinkID]*inboundLink
+	// encoder has the bodies of the last block's batches.
+	encoder ir.Encoder
 }
 
 // Open returns the Table of state.

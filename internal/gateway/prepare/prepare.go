@@ -48,10 +48,10 @@ type Transaction struct {
 
 // Packet is a packet of a delivery with the result of its checks.
 type Packet struct {
-	// Header has only its ID unless IsTerminal is set.
-	Header ir.Header
-	// IsTerminal is set if the packet's path or its ID ends at this ledger.
-	IsTerminal bool
+	// Header is nil for a transit packet: one whose path and ID both end at another ledger.
+	Header *ir.Header
+	// TransitID is the ID that a transit packet claims.
+	TransitID ir.MessageID
 	// Err is the chain checker's refusal of a terminal packet.
 	Err *ir.Error
 }
@@ -114,8 +114,8 @@ func (d *Decoder) checkChains(prepared *Block) {
 	for index := range prepared.Transactions {
 		transaction := &prepared.Transactions[index]
 		for packetIndex := range transaction.Packets {
-			if packet := &transaction.Packets[packetIndex]; packet.IsTerminal {
-				packet.Header, packet.Err = prepared.Batch.CheckChain(transaction.Arrival.Packets[packetIndex],
+			if packet := &transaction.Packets[packetIndex]; packet.Header != nil {
+				*packet.Header, packet.Err = prepared.Batch.CheckChain(transaction.Arrival.Packets[packetIndex],
 					d.Ledger)
 			}
 		}
@@ -126,7 +126,7 @@ func (d *Decoder) checkChains(prepared *Block) {
 // ListTerminalPackets returns the packets of a delivery that end at this ledger.
 func (t *Transaction) ListTerminalPackets() (packets []*ir.Packet) {
 	for index := range t.Packets {
-		if t.Packets[index].IsTerminal {
+		if t.Packets[index].Header != nil {
 			packets = append(packets, t.Arrival.Packets[index])
 		}
 	}
@@ -229,19 +229,29 @@ func (d *Decoder) OpenDelivery(batch *verifier.Batch, prepared *Transaction, del
 	prepared.Checkpoint = arrival.Hop.Checkpoint
 	prepared.Arrival, prepared.Check, prepared.Packets = arrival, batch.AddHop(arrival.Hop), make([]Packet,
 		len(arrival.Packets))
+	terminalCount := 0
 	for index, packet := range arrival.Packets {
-		checked := &prepared.Packets[index]
-		checked.IsTerminal = packet.GetNextLink() == 0
-		if !checked.IsTerminal {
-			checked.Header.ID = streamrules.ReadClaimedID(packet.Header)
-			checked.IsTerminal = checked.Header.ID.Destination == d.Ledger
+		if packet.GetNextLink() != 0 {
+			prepared.Packets[index].TransitID = streamrules.ReadClaimedID(packet.Header)
 		}
-		if checked.IsTerminal {
-			batch.AddPacket(packet)
-		} else {
-			batch.AddForwardedHop(arrival.Hop)
+		if d.isTerminal(packet, prepared.Packets[index].TransitID) {
+			terminalCount++
 		}
 	}
+	if terminalCount < len(arrival.Packets) {
+		batch.AddForwardedHop(arrival.Hop)
+	}
+	headers := make([]ir.Header, terminalCount)
+	for index, packet := range arrival.Packets {
+		if checked := &prepared.Packets[index]; d.isTerminal(packet, checked.TransitID) {
+			checked.Header, headers = &headers[0], headers[1:]
+			batch.AddPacket(packet)
+		}
+	}
+}
+
+func (d *Decoder) isTerminal(packet *ir.Packet, claimedID ir.MessageID) bool {
+	return packet.GetNextLink() == 0 || claimedID.Destination == d.Ledger
 }
 
 // GetEvidence returns the part of the transaction that a witness needs.
