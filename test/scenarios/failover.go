@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/rand"
 	"math"
 	"slices"
 	"time"
@@ -11,26 +12,22 @@ import (
 	"github.com/fallowmere/hopgate/internal/routing"
 	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/protocol/standard"
 )
 
 const (
+	twinSuffix           = "-twin"
 	failoverChannelCount = 10_000
 	// spareTime is the slack with which a working path must have carried a message for its expiry to be a miss.
 	spareTime = 5 * time.Second
 )
 
-// addTwinHub adds a copy of the ledger with the most links, so that each path through one has the floor of the other.
-func addTwinHub(described *topology.Topology) (hub string) {
-	countLinks := func(ledger topology.Ledger) (count int) {
-		for _, link := range described.Links {
-			if slices.Contains(link.Between, ledger.Name) {
-				count++
-			}
-		}
-		return count
-	}
-	twin := slices.MaxFunc(described.Ledgers, func(a, b topology.Ledger) int { return countLinks(a) - countLinks(b) })
-	hub, twin.Name = twin.Name, twin.Name+"-twin"
+// addTwinHub adds a copy of the busiest hub of flows, so that each path through one has the floor of the other.
+func addTwinHub(described *topology.Topology, flows []topology.Flow) (hub string) {
+	built := requireValue(topology.Build(described, topology.Options{Protocols: standard.NewSet(), Random: rand.Reader}))
+	hub = flowmix.FindHub(requireValue(bench.ResolveFlows(built.Registry, flows)))
+	twin := described.Ledgers[slices.IndexFunc(described.Ledgers, func(l topology.Ledger) bool { return l.Name == hub })]
+	twin.Name += twinSuffix
 	for _, link := range described.Links {
 		if index := slices.Index(link.Between, hub); index >= 0 {
 			link.Between = []string{link.Between[1-index], twin.Name}
@@ -42,10 +39,14 @@ func addTwinHub(described *topology.Topology) (hub string) {
 }
 
 // startTwinNetwork returns a hub that has a twin, and the flows that neither start nor end at that hub.
+// Two thirds of their traffic cross one of the two.
 func (r *run) startTwinNetwork() (hub string, flows []flowmix.Flow) {
-	r.editTopology = func(described *topology.Topology) { hub = addTwinHub(described) }
+	r.editTopology = func(described *topology.Topology, flows []topology.Flow) { hub = addTwinHub(described, flows) }
 	r.startNetwork()
-	return hub, selectFlows(r.flows, func(p path) bool { return p.GetSource() != hub && p.GetDestination() != hub })
+	flows = selectFlows(r.flows, func(p path) bool { return p.GetSource() != hub && p.GetDestination() != hub })
+	return hub, flowmix.WithShare(flows, 2.0/3, func(p path) bool {
+		return p.HasIntermediate(hub) || p.HasIntermediate(hub+twinSuffix)
+	})
 }
 
 // newMixedLoads returns loads at r.rate whose ordered messages use about failoverChannelCount channels. Of the messages,
@@ -84,7 +85,7 @@ func (r *run) runDeadlineOutage(hub string, flows []flowmix.Flow) time.Duration 
 	for m := range r.messages.SelectMessages(func(m *bench.Message) bool { return m.Fate == bench.FateFailed }) {
 		slack, floor := loads[m.LoadIndex].Slack, getFloor(m.Hops)
 		earliestEnd := min(max(m.ScheduledAt, start)+r.findDetourFloor(m.Hops, hub), max(m.ScheduledAt, end)+floor)
-		isAffected := m.Hops.HasLedger(hub) || m.TakenHops.HasLedger(hub) || m.Hops.HasLedger(hub+"-twin")
+		isAffected := m.Hops.HasLedger(hub) || m.TakenHops.HasLedger(hub) || m.Hops.HasLedger(hub+twinSuffix)
 		if slack == 0 || !isAffected || m.FloorEnd < start || earliestEnd+spareTime <= m.ScheduledAt+floor+slack {
 			avoidableCount++
 		} else {
@@ -137,7 +138,7 @@ func runOutageWithDeadlines(r *run) {
 
 // runDegradedHub makes a hub that has a twin lose lossRate of the frames from outside, or limits their bytes per second.
 func runDegradedHub(r *run, lossRate float64, bytesPerSecond int) {
-	const leaveLimit = 15 * time.Second
+	const leaveLimit, minPacketSize = 15 * time.Second, 200
 	setDefault(&r.rate, r.peakRate)
 	setDefault(&r.duration, time.Minute)
 	setDefault(&r.recovery, 10*time.Second)
@@ -146,6 +147,11 @@ func runDegradedHub(r *run, lossRate float64, bytesPerSecond int) {
 		return requireValue(r.injector.DegradeLedger(r.ctx, hub, lossRate, bytesPerSecond))
 	}}
 	start, end := r.runOutageUnder(o, traffic{loads: []bench.Load{r.newLoad(flows, r.rate)}})
+	hubCount := countMessages(r.messages.SelectMessages(func(m *bench.Message) bool {
+		return m.ScheduledAt < start/2 && m.TakenHops.HasLedger(hub)
+	}))
+	r.addFigure("Messages/s through the hub before the onset", hubCount/(start/2).Seconds(),
+		atLeast, max(1, float64(bytesPerSecond)/minPacketSize))
 	isNew := func(m *bench.Message) bool {
 		return m.ScheduledAt >= start+leaveLimit && m.ScheduledAt < end && m.ChannelNumber == 0
 	}

@@ -39,7 +39,7 @@ type run struct {
 	name string
 
 	// editTopology, if set, changes the topology of each network.
-	editTopology  func(*topology.Topology)
+	editTopology  func(*topology.Topology, []topology.Flow)
 	eventBytes    int
 	workDirectory string
 	directory     netdir.Directory
@@ -111,7 +111,7 @@ func (r *run) startNetwork() {
 		described, flows = generateTopology(r.ledgerCount, r.seed)
 	}
 	if r.editTopology != nil {
-		r.editTopology(described)
+		r.editTopology(described, flows)
 	}
 	described.Clients = []topology.Client{{Name: lightClient}, {Name: heavyClient}}
 	r.workDirectory = requireValue(os.MkdirTemp("", "hopgate-scenario-"))
