@@ -37,5 +37,6 @@ The CPU time was not measured.
 
 - The first report had one flag for "stopped or late". A short CPU makes every link late, so that would have made every source resend. A slow link now only steers new messages.
 - The hold-down of a slow link was 15 s. Each return to a link without capacity costs about 5 s of late messages, a quarter of that cycle, so it is now 60 s.
+- Any progress ended a stop. With half of a hub's frames lost, its links then alternated between stalled and slow about every 3 s. A stop now ends only when the delay keeps falling.
 - The height in the last entry of the claim log is not the highest claim: a standby may fill a gap after a later claim. On a link that then falls idle, that would be a stall for a whole window.
   The receiver searches its last 16 entries.

@@ -16,6 +16,9 @@ const (
 	stalledTickCount = 5
 	// A link is slow after slowTickCount ticks with a delay of at least slowDelay, unless that delay falls.
 	slowTickCount, slowDelay = 4, 2 * ir.Second
+	// A stopped link that is late works again once its delay has fallen in catchUpTickCount consecutive ticks. One that
+	// advances in rare bursts would otherwise stop again and again, and each stop causes resends.
+	catchUpTickCount = 4
 	// maxNormalDelay is the delay below which a link has caught up.
 	maxNormalDelay = ir.Second
 )
@@ -57,8 +60,9 @@ type detector struct {
 	// blockedTickCounts has, per queue, the consecutive samples with a head and without progress.
 	blockedTickCounts [queueCount]int
 	// lateTickCount consecutive samples had at least slowDelay, and none had less than the first, firstLateDelay.
-	lateTickCount  int
-	firstLateDelay ir.Duration
+	lateTickCount    int
+	firstLateDelay   ir.Duration
+	fallingTickCount int
 	// normalTickCount is the number of consecutive samples below maxNormalDelay. With a fault it runs up to
 	// holdTickCount.
 	normalTickCount, holdTickCount int
@@ -68,7 +72,7 @@ type detector struct {
 
 // recordSilence is the tick of a link whose receiver is unreachable.
 func (d *detector) recordSilence() {
-	d.blockedTickCounts, d.lateTickCount = [queueCount]int{}, 0
+	d.blockedTickCounts, d.lateTickCount, d.fallingTickCount = [queueCount]int{}, 0, 0
 	d.setFault(ir.LinkUnreachable, stoppedHoldTickCount)
 }
 
@@ -84,13 +88,16 @@ func (d *detector) recordSample(current sample) {
 		}
 		isBlocked, isStalled = isBlocked || *count > 0, isStalled || *count >= stalledTickCount
 	}
-	d.last = current
 	delay := current.getDelay()
+	if d.fallingTickCount++; delay >= d.last.getDelay() {
+		d.fallingTickCount = 0
+	}
+	d.last = current
 	d.recordDelay(delay)
 	switch {
 	case isStalled:
 		d.setFault(ir.LinkStalled, stoppedHoldTickCount)
-	case isBlocked && d.fault.IsStopped(): // Only progress is evidence that the link works.
+	case d.fault.IsStopped() && (isBlocked || delay >= maxNormalDelay && d.fallingTickCount < catchUpTickCount):
 	case d.lateTickCount >= slowTickCount && !isBlocked:
 		d.setFault(ir.LinkSlow, slowHoldTickCount)
 	case d.fault == 0:

@@ -61,3 +61,16 @@ func TestHeartbeatWithoutProgressDoesNotEndAnOutage(t *testing.T) {
 		t.Fatalf("the link has the fault %s, expected stalled", d.fault)
 	}
 }
+
+func TestStoppedLinkStaysStoppedUntilItCatchesUp(t *testing.T) {
+	var d detector
+	d.recordSilence()
+	for _, delay := range []ir.Duration{5000, 5400, 5800, 5100, 5500, 5900, 5300, 4700, 4100} {
+		if feedDelays(&d, delay); !d.fault.IsStopped() {
+			t.Fatalf("the delay %d ms gives the fault %s, expected the link to stay stopped", delay, d.fault)
+		}
+	}
+	if feedDelays(&d, 3500); d.fault != ir.LinkSlow {
+		t.Fatalf("a delay that keeps falling gives the fault %s, expected slow", d.fault)
+	}
+}
