@@ -2,6 +2,7 @@ package main
 
 import (
 	"crypto/rand"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -82,17 +83,22 @@ func (r *run) runDeadlineOutage(hub string, flows []flowmix.Flow) time.Duration 
 	loads := r.newMixedLoads(flows)
 	start, end := r.runOutageUnder(r.newLedgerOutage(hub, killProcesses), traffic{loads: loads, allowsExpiry: true})
 	var avoidableCount, unavoidableCount float64
+	var example string
 	for m := range r.messages.SelectMessages(func(m *bench.Message) bool { return m.Fate == bench.FateFailed }) {
 		slack, floor := loads[m.LoadIndex].Slack, getFloor(m.Hops)
 		earliestEnd := min(max(m.ScheduledAt, start)+r.findDetourFloor(m.Hops, hub), max(m.ScheduledAt, end)+floor)
 		isAffected := m.Hops.HasLedger(hub) || m.TakenHops.HasLedger(hub) || m.Hops.HasLedger(hub+twinSuffix)
 		if slack == 0 || !isAffected || m.FloorEnd < start || earliestEnd+spareTime <= m.ScheduledAt+floor+slack {
 			avoidableCount++
+			example = fmt.Sprintf("One from %s over %v to %s was sent at %v with the floor %v and the timeout %v; a detour has %v",
+				m.Hops.GetSource(), m.Hops.ListIntermediates(), m.Hops.GetDestination(), m.ScheduledAt, floor, floor+slack,
+				r.findDetourFloor(m.Hops, hub))
 		} else {
 			unavoidableCount++
 		}
 	}
 	r.addFigure("Expired messages that a working path could have carried", avoidableCount, atMost, 0)
+	r.figures[len(r.figures)-1].cause = example
 	r.addFigure("Other expired messages", unavoidableCount, noTarget, 0)
 	return start
 }
