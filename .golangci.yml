@@ -77,7 +77,7 @@ linters:
             - { pkg: github.com/fallowmere/hopgate, desc: row 3 imports only rows 1 to 3 }
             - { pkg: github.com/fallowmere/hopgate/internal/gateway/gatewaytest, desc: only tests import row 8 }
         gateway-source:
-          files: ["!$test", "**/internal/gateway/{backlog,routegroup,source}/*.go"]
+          files: ["!$test", "**/internal/gateway/{backlog,retry,routegroup,source}/*.go"]
           list-mode: lax
           deny:
             - { pkg: github.com/fallowmere/hopgate/internal/gateway/destination, desc: the two ends of a stream share only streamrules }
@@ -86,6 +86,7 @@ linters:
           list-mode: lax
           deny:
             - { pkg: github.com/fallowmere/hopgate/internal/gateway/backlog, desc: only the source changes saved messages }
+            - { pkg: github.com/fallowmere/hopgate/internal/gateway/retry, desc: only the source retries }
             - { pkg: github.com/fallowmere/hopgate/internal/gateway/routegroup, desc: only the source retries }
             - { pkg: github.com/fallowmere/hopgate/internal/gateway/source, desc: the two ends of a stream share only streamrules }
         row4:

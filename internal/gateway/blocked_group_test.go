@@ -53,18 +53,19 @@ func (l *mixedLoad) expectResendInOverflowGroup(hubName string) {
 func TestSlowPredecessorDelaysNoChannelOfTheOverflowGroup(t *testing.T) {
 	for _, blockedCount := range []int{1, 60} {
 		t.Run(fmt.Sprint(blockedCount, " blocked channels"), func(t *testing.T) {
-			f := newFixture(t)
-			maxLatency := f.trackLatency()
-			load, ids := f.newOverflowLoad(blockedCount)
-			for range 20 {
-				ids = append(ids, f.sendOnChannels(blockedCount, newTimedSend("", 4*ir.Minute))...)
-				load.sendMessages(2*ir.Second, 400)
-			}
-			expectAtMost(t, "the latency of the other channels in ms", uint64(*maxLatency), 2000)
-			load.expectResendInOverflowGroup("hub")
-			f.Run(2 * ir.Second)
-			expectEqual(t, "the executed count", f.beta.GetOverview(f.Now).Totals.Executed, uint64(load.sendCount))
-			expectEqual(t, "the final executed count", int(f.Finish(10*ir.Minute).Executed), load.sendCount+len(ids))
+			forRules3AndReports(t, func(t *testing.T, f *fixture) {
+				maxLatency := f.trackLatency()
+				load, ids := f.newOverflowLoad(blockedCount)
+				for range 20 {
+					ids = append(ids, f.sendOnChannels(blockedCount, newTimedSend("", 4*ir.Minute))...)
+					load.sendMessages(2*ir.Second, 400)
+				}
+				expectAtMost(t, "the latency of the other channels in ms", uint64(*maxLatency), 2000)
+				load.expectResendInOverflowGroup("hub")
+				f.Run(2 * ir.Second)
+				expectEqual(t, "the executed count", f.beta.GetOverview(f.Now).Totals.Executed, uint64(load.sendCount))
+				expectEqual(t, "the final executed count", int(f.Finish(10*ir.Minute).Executed), load.sendCount+len(ids))
+			})
 		})
 	}
 }

@@ -63,15 +63,16 @@ func TestIdleChannelGroupIgnoresAnOlderFailover(t *testing.T) {
 }
 
 func TestIdleChannelGroupCopiesNoRouteWithoutARecentOutcome(t *testing.T) {
-	f := newFixture(t)
-	timeouts := []ir.Duration{ir.Hour, ir.Minute, ir.Minute, ir.Minute}
-	f.expectChannelToExecute(timeouts...)
-	f.hub.IsDown = true
-	f.alpha.Execute(newTimedSend("", ir.Minute))
-	f.Settle(ir.Minute)
-	f.hub.IsDown, f.GetLedger("bypass").IsDown = false, true
-	f.Run(10 * ir.Second)
-	f.expectChannelToExecute(timeouts...)
+	forRules3AndReports(t, func(_ *testing.T, f *fixture) {
+		timeouts := []ir.Duration{ir.Hour, ir.Minute, ir.Minute, ir.Minute}
+		f.expectChannelToExecute(timeouts...)
+		f.hub.IsDown = true
+		f.alpha.Execute(newTimedSend("", ir.Minute))
+		f.Settle(ir.Minute)
+		f.hub.IsDown, f.GetLedger("bypass").IsDown = false, true
+		f.Run(10 * ir.Second)
+		f.expectChannelToExecute(timeouts...)
+	})
 }
 
 func TestBlockedGroupsDoNotReturnToADeadHub(t *testing.T) {

@@ -145,17 +145,19 @@ func TestShortTimeoutsDoNotFailOverToAPathThatIsTooSlowForThem(t *testing.T) {
 }
 
 func TestExpiryDoesNotMoveAGroupToADeadPath(t *testing.T) {
-	f, send := newFixture(t), newSend(beta)
-	f.GetLedger("bypass").IsDown, send.Timeout = true, 3*ir.Second
-	f.GetLink("hub", "beta").IsCut = true
-	f.runLoad(5*ir.Second, 1, send)
-	f.GetLink("hub", "beta").IsCut = false
-	var ids []ir.MessageID
-	for range 20 {
-		ids = append(ids, f.alpha.Send(1, send)...)
-	}
-	f.Settle(ir.Minute)
-	f.expectVerdict(ir.VerdictExecuted, ids...)
+	forRules3AndReports(t, func(_ *testing.T, f *fixture) {
+		send := newSend(beta)
+		f.GetLedger("bypass").IsDown, send.Timeout = true, 3*ir.Second
+		f.GetLink("hub", "beta").IsCut = true
+		f.runLoad(5*ir.Second, 1, send)
+		f.GetLink("hub", "beta").IsCut = false
+		var ids []ir.MessageID
+		for range 20 {
+			ids = append(ids, f.alpha.Send(1, send)...)
+		}
+		f.Settle(ir.Minute)
+		f.expectVerdict(ir.VerdictExecuted, ids...)
+	})
 }
 
 func TestMessagesOfAReplacedLinkAreResentAtItsRemoval(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/fallowmere/hopgate/app"
+	"github.com/fallowmere/hopgate/apps/inbox"
 	"github.com/fallowmere/hopgate/internal/gateway/gatewaytest"
 	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/ir"
@@ -17,11 +18,25 @@ func newFixtureWithRules(t *testing.T, rulesVersion uint32) *fixture {
 	t.Parallel()
 	parsed, err := topology.Parse([]byte(description))
 	expectEqual(t, "the error", err, nil)
-	applications := []app.Application{script{}}
+	applications := []app.Application{inbox.Application{}, script{}}
 	n := gatewaytest.NewFromConfig(t, gatewaytest.Config{
 		Seed: 1, Topology: parsed, Applications: applications, ShadowApplications: applications, RulesVersion: rulesVersion,
 	})
 	return &fixture{n, t, n.GetLedger("alpha"), n.GetLedger("hub"), n.GetLedger("beta")}
+}
+
+// forRules3AndReports runs test under rules version 3, and under the current one with link reports. It is for a test
+// whose alternate path is down: without a report, the current rules try that path at the first timeout.
+func forRules3AndReports(t *testing.T, test func(*testing.T, *fixture)) {
+	t.Parallel()
+	t.Run("rules 3", func(t *testing.T) { test(t, newFixtureWithRules(t, 3)) })
+	t.Run("link reports", func(t *testing.T) { test(t, newReportingFixture(t)) })
+}
+
+func newReportingFixture(t *testing.T) *fixture {
+	f := newFixture(t)
+	f.HasLinkReports = true
+	return f
 }
 
 // Until the source installs the activation of rules version 3, it takes the destination's drop notices for deferrals.

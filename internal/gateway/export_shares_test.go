@@ -21,7 +21,7 @@ func SetProducerLimits(t *testing.T, producerCount, responseBytes uint64) {
 // CountHeldShares returns the number of shares that unsettled or waiting messages and deferred callbacks hold.
 func (g *Gateway) CountHeldShares() int {
 	shares := &g.state.Shares
-	count := len(shares.Backlog.Owners.Used) + len(shares.Groups.Used)
+	count := len(shares.Backlog.Owners.Used) + len(shares.Groups.Used) + len(g.state.Retry.Groups.Used)
 	for _, quota := range shares.Backlog.Destinations {
 		count += len(quota.Used)
 	}
@@ -44,7 +44,7 @@ func (g *Gateway) CountHeldShares() int {
 // EarnRetryCredits returns the credits of owner after more settled resends than it is rewarded for.
 func (g *Gateway) EarnRetryCredits(owner string) uint64 {
 	retry := routegroup.NewScheduler(g.block, g.links, &g.state.routeGroupState, &g.state.Shares.RetryShares)
-	group := &routegroup.Group{Key: routegroup.Key{Owner: owner}}
+	group := &routegroup.Group{Group: backlog.Group{Key: backlog.Key{Owner: owner}}}
 	for range 32_000 {
 		retry.RewardRetry(group, &backlog.Message{First: inspect.AttemptStatus{Number: 2}}, 2)
 	}

@@ -1,11 +1,9 @@
 package gateway_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/fallowmere/hopgate/internal/gateway"
-	"github.com/fallowmere/hopgate/internal/gateway/gatewaytest"
 	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -27,31 +25,6 @@ func TestKnownIssueStuckMessageRetainsLaterDigests(t *testing.T) {
 	f.runLoad(ir.Minute, 1, newSend(beta))
 	expectEqual(t, "the digest after the stuck message has settled", f.getSourceStatus(settled).Digest, ir.Hash{})
 	knownissue.Expect(t, isRetained, "one unsettled message retains the digests of all later ones")
-}
-
-func TestKnownIssueMessageExpiresDuringTheSearchForAPath(t *testing.T) {
-	const hubCount = 8
-	ledgers := "{name: a, replicas: 4, finality_delay_ms: 200}, {name: b, replicas: 4, finality_delay_ms: 200}"
-	var links string
-	for index := range hubCount {
-		ledgers += fmt.Sprintf(", {name: h%d, replicas: 4, finality_delay_ms: %d}", index, 200+100*index)
-		for _, end := range []string{"a", "b"} {
-			links += fmt.Sprintf("{between: [%s, h%d], protocol: light_client}, ", end, index)
-		}
-	}
-	network := gatewaytest.New(t, 1, fmt.Sprintf("ledgers: [%s]\nlinks: [%s]", ledgers, links), script{})
-	for index := range hubCount - 1 {
-		network.GetLedger(fmt.Sprint("h", index)).IsDown = true
-	}
-	source, destination := network.GetLedger("a"), network.GetLedger("b")
-	send := newSend(destination.ID)
-	control := source.Send(1, send)[0]
-	send.Timeout = 30 * ir.Second
-	id := source.Send(1, send)[0]
-	network.Settle(2 * ir.Minute)
-	getVerdict := func(id ir.MessageID) ir.Verdict { return destination.GetDestinationStatus(id).Outcome.Verdict }
-	expectEqual(t, "the verdict with the default timeout", getVerdict(control), ir.VerdictExecuted)
-	knownissue.Expect(t, getVerdict(id) == ir.VerdictExpired, "a message expires without an attempt on a working path")
 }
 
 func TestKnownIssueDeadArchiverExpiresMessages(t *testing.T) {

@@ -26,11 +26,14 @@ func (g *Gateway) FindLastBatch(link ir.LinkID, height uint64) (sequence uint64)
 // ListLinkReports implements linkstate.Gateway.
 func (g *Gateway) ListLinkReports() []ir.LinkReport { return g.links.ListReports() }
 
-func (g *Gateway) listAvoidedLinks() (avoided []inspect.AvoidedLink) {
+func (g *Gateway) listAvoidedLinks(now ir.Time) (avoided []inspect.AvoidedLink) {
 	for _, report := range g.links.ListReports() {
 		if profile := g.block.Registry.GetProfile(report.Link); profile != nil && !profile.Link.Removed {
 			avoided = append(avoided, inspect.AvoidedLink{LinkReport: report})
 		}
+	}
+	for _, link := range g.source.ListSuspectedLinks(now) {
+		avoided = append(avoided, inspect.AvoidedLink{LinkReport: ir.LinkReport{Link: link}})
 	}
 	return avoided
 }

@@ -7,12 +7,10 @@ import (
 	"github.com/fallowmere/hopgate/registry"
 )
 
-// newCongestedFixture returns a fixture whose only working path to beta carries 10 messages/s.
-func newCongestedFixture(t *testing.T) *fixture {
-	f := newFixture(t)
+// congestHub leaves one working path to beta, which carries 10 messages/s.
+func (f *fixture) congestHub() {
 	f.reviseLink("alpha", "hub", func(link *registry.Link) { link.RateLimit = 10 })
 	f.GetLedger("bypass").IsDown = true
-	return f
 }
 
 // limitOutbox sets alpha's outbox_bytes to 1 MB, and returns send with a payload of 4 kB.
@@ -33,11 +31,35 @@ func (f *fixture) trySends(count int, send *ir.Send) (ids []ir.MessageID) {
 }
 
 func TestFullOutboxDivertsNoSendToAnUntestedPath(t *testing.T) {
-	f := newCongestedFixture(t)
-	pinned := f.limitOutbox(newPinnedSend(ir.Hour))
-	f.runLoad(40*ir.Second, 3, pinned)
-	send := newTimedSend("", 50*ir.Second)
-	send.Payload = pinned.Payload
-	results := f.alpha.Execute(append(repeatSend(300, pinned), send)...)
-	expectCode(t, results[len(results)-1].Err, ir.CodeBacklogFull)
+	forRules3AndReports(t, func(t *testing.T, f *fixture) {
+		f.congestHub()
+		pinned := f.limitOutbox(newPinnedSend(ir.Hour))
+		f.runLoad(40*ir.Second, 3, pinned)
+		send := newTimedSend("", 50*ir.Second)
+		send.Payload = pinned.Payload
+		results := f.alpha.Execute(append(repeatSend(300, pinned), send)...)
+		expectCode(t, results[len(results)-1].Err, ir.CodeBacklogFull)
+	})
+}
+
+func TestFullOutboxOfADeadHubRefusesNoSendWithNewOptions(t *testing.T) {
+	f := newFixture(t)
+	f.hub.IsDown = true
+	send := f.limitOutbox(newSend(beta))
+	f.RunUntil(3*ir.Second, "a full outbox", func() bool { return len(f.trySends(300, send)) == 0 })
+	f.Settle(ir.Minute)
+	send.Timeout = ir.Minute
+	expectCode(t, f.alpha.Execute(send)[0].Err, "")
+}
+
+func TestNewSendsLeaveAFullOutboxToResends(t *testing.T) {
+	f := newFixture(t)
+	f.congestHub()
+	send := f.limitOutbox(newTimedSend("", 100*ir.Second))
+	var ids []ir.MessageID
+	for end := f.Now.Add(125 * ir.Second); f.Now < end; {
+		ids = append(ids, f.trySends(10, send)...)
+	}
+	f.Settle(3 * ir.Minute)
+	f.expectVerdict(ir.VerdictExecuted, ids...)
 }

@@ -24,7 +24,7 @@ func (g *Gateway) GetOverview(now ir.Time) inspect.Overview {
 		DeferredStreams: g.destination.ListDeferredStreams(),
 		Outbound:        g.links.ListOutbound(now),
 		Inbound:         g.links.ListInbound(),
-		AvoidedLinks:    g.listAvoidedLinks(),
+		AvoidedLinks:    g.listAvoidedLinks(now),
 		History:         g.history.Describe(),
 	}
 }

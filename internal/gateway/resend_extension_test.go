@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -87,16 +88,21 @@ func TestExtendedResendRepeatsNoUnorderedMessage(t *testing.T) {
 }
 
 func TestDroppedDeferredMessageIsResentWithTheProbes(t *testing.T) {
-	f := newFixture(t)
-	f.reviseLedger(beta, func(ledger *registry.Ledger) { ledger.Limits.DeferredBytes = 16 << 10 })
-	f.alpha.Send(1000, newScriptSend("", "await:never"))
-	id := f.alpha.Send(1, newScriptSend("", "await:room"+strings.Repeat(" ", 2000)))[0]
-	f.Run(4 * ir.Minute)
-	retryCount := f.countRetries()
-	f.callScript(f.beta, "set:room")
-	f.Run(80 * ir.Second)
-	f.expectVerdict(ir.VerdictExecuted, id)
-	expectAtMost(t, "the retry count of three probes", f.countRetries()-retryCount, 3*513)
+	// Rules version 4 resend all dropped messages, and not 512, once one of the stream's has settled.
+	for rulesVersion, roundSize := range map[uint32]uint64{3: 513, 4: 1001} {
+		t.Run(fmt.Sprint("rules ", rulesVersion), func(t *testing.T) {
+			f := newFixtureWithRules(t, rulesVersion)
+			f.reviseLedger(beta, func(ledger *registry.Ledger) { ledger.Limits.DeferredBytes = 16 << 10 })
+			f.alpha.Send(1000, newScriptSend("", "await:never"))
+			id := f.alpha.Send(1, newScriptSend("", "await:room"+strings.Repeat(" ", 2000)))[0]
+			f.Run(4 * ir.Minute)
+			retryCount := f.countRetries()
+			f.callScript(f.beta, "set:room")
+			f.Run(80 * ir.Second)
+			f.expectVerdict(ir.VerdictExecuted, id)
+			expectAtMost(t, "the retry count of three probes", f.countRetries()-retryCount, 3*roundSize)
+		})
+	}
 }
 
 func TestDroppedDeferredMessageIsResentBeforeItExpires(t *testing.T) {

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -84,18 +85,25 @@ func TestProbesOfAFailedPathDoNotStarveOtherResends(t *testing.T) {
 	f.RunUntil(30*ir.Second, "the lost messages execute", func() bool { return f.beta.GetOverview(f.Now).Totals.Executed == 100 })
 }
 
-func TestLaterProbeOfASlowPathCarriesManyMessages(t *testing.T) {
-	t.Parallel()
-	network := gatewaytest.New(t, 1, strings.Replace(description, "challenge_window_ms: 5000", "challenge_window_ms: 150000", 1), inbox.Application{}, script{})
-	// The first attempts and the first probe are lost.
-	network.GetLink("gamma", "rollup").Filter = func(packet *ir.Packet) bool { return packet.Attempt.Number > 2 }
-	var attemptNumbers []uint64
-	network.GetLedger("rollup").OnEvent = func(entry *event.Event) {
-		if entry.Kind == event.Decided {
-			attemptNumbers = append(attemptNumbers, entry.Attempt.Number)
-		}
+func TestLossesOnASlowPathCostOneRoundTripEach(t *testing.T) {
+	// The first attempts and the first probe are lost. Rules version 3 put all messages into the next probe.
+	for rulesVersion, lastAttemptNumber := range map[uint32]uint64{3: 3, 4: 4} {
+		t.Run(fmt.Sprint("rules ", rulesVersion), func(t *testing.T) {
+			f := newFixtureWithRules(t, rulesVersion)
+			removed := *f.Registry.GetProfile(f.GetLink("gamma", "rollup").ID).Link
+			slow := removed
+			removed.Removed, slow.ID, slow.ChallengeWindow = true, 100, 150*ir.Second
+			f.Revise(registry.Records{Links: []registry.Link{removed, slow}})
+			f.GetLinkByID(100).Filter = func(packet *ir.Packet) bool { return packet.Attempt.Number > 2 }
+			var attemptNumbers []uint64
+			f.GetLedger("rollup").OnEvent = func(entry *event.Event) {
+				if entry.Kind == event.Decided {
+					attemptNumbers = append(attemptNumbers, entry.Attempt.Number)
+				}
+			}
+			f.beta.Send(20, &ir.Send{Destination: rollup, Application: inbox.Name})
+			f.RunUntil(30*ir.Minute, "20 messages execute", func() bool { return len(attemptNumbers) == 20 })
+			expectEqual(t, "the attempt that executed the last message", attemptNumbers[19], lastAttemptNumber)
+		})
 	}
-	network.GetLedger("beta").Send(20, &ir.Send{Destination: rollup, Application: inbox.Name})
-	network.RunUntil(30*ir.Minute, "20 messages execute", func() bool { return len(attemptNumbers) == 20 })
-	expectEqual(t, "the attempt that executed the last message", attemptNumbers[19], 3)
 }

@@ -254,6 +254,7 @@ func TestStuckMessageDoesNotFillTheResultQuotaOfAnotherClient(t *testing.T) {
 	t.Parallel()
 	f, stuck := newBudgetFixture(t, 1), newSizedSend(hub, 0)
 	f.reviseLedger(hub, func(ledger *registry.Ledger) { ledger.Limits.BacklogBytes = 256 << 10 })
+	f.HasLinkReports = true // The filter drops all resends, so no message may try the path over bypass.
 	f.GetLedger("bypass").IsDown, stuck.Via = true, []ir.LedgerID{alpha, bypass, beta, hub}
 	ids := f.sendHeavy(1, stuck)
 	// The acknowledgement of this message is lost, so its result must outlast those of its successors.

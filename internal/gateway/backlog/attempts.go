@@ -68,7 +68,8 @@ func (s *SavedStream) RepeatMessage(owner string, message *Message, attempt insp
 		return err
 	}
 	s.block.Work.AddWork(block.MessageWork + int(size))
-	packet := s.EnqueueAttempt(owner, message, sha256.Sum256(message.Payload), attempt)
+	packet := s.NewPacket(message, sha256.Sum256(message.Payload), attempt)
+	s.links.EnqueueOwnedPacket(packet, owner)
 	s.block.Totals.Retried++
 	s.block.Emit(&event.Event{
 		Kind:    event.Attempted,
@@ -78,30 +79,26 @@ func (s *SavedStream) RepeatMessage(owner string, message *Message, attempt insp
 	return nil
 }
 
-// EnqueueAttempt puts an attempt of message on its first link, at the cost of owner.
-func (s *SavedStream) EnqueueAttempt(
-	owner string, message *Message, payloadHash ir.Hash, attempt inspect.AttemptStatus,
-) *ir.Packet {
-	packet := ir.NewHashedPacket(s.block.Network, message.Header, message.Payload, payloadHash, ir.Attempt{
+// NewPacket returns the packet of an attempt of message.
+func (s *SavedStream) NewPacket(message *Message, payloadHash ir.Hash, attempt inspect.AttemptStatus) *ir.Packet {
+	return ir.NewHashedPacket(s.block.Network, message.Header, message.Payload, payloadHash, ir.Attempt{
 		Number:  attempt.Number,
 		Kind:    attempt.Kind,
 		Path:    attempt.Path,
 		Settled: s.Settled.Watermark,
 	})
-	s.links.EnqueueOwnedPacket(packet, owner)
-	return packet
 }
 
 // MakeRequestedAttempt makes one attempt outside the group's schedule and records it for the status.
-func (s *SavedStream) MakeRequestedAttempt(owner string, sequence uint64, path ir.Path) *ir.Error {
+func (s *SavedStream) MakeRequestedAttempt(owner string, sequence uint64, path ir.Path) (inspect.AttemptStatus, *ir.Error) {
 	attempt := s.StartAttempt(path)
 	if err := s.RepeatMessage(owner, s.LoadMessage(sequence), attempt); err != nil {
-		return err
+		return attempt, err
 	}
 	s.Requested.Add(sequence)
 	record := attempt.Path.Append(persist.EncodeFields(attempt.Number, attempt.Height, uint64(attempt.Time)))
 	s.block.Store.Set(persist.GetMessageKey(persist.PrefixLastAttempt, s.Stream, sequence), record)
-	return nil
+	return attempt, nil
 }
 
 // LoadRequestedAttempt returns the last attempt that a client asked for, or the zero value.

@@ -29,6 +29,8 @@ type pendingAcknowledgement struct {
 	Deferred seqset.Set
 	// Dropped holds those of reportDrop.
 	Dropped seqset.Set `json:",omitzero"`
+	// Stored holds those of reportStorage.
+	Stored seqset.Set `json:",omitzero"`
 	// AttemptNumber is the highest among those attempts.
 	AttemptNumber uint64
 	DueAt         ir.Time
@@ -46,6 +48,9 @@ type decisionGroup struct {
 func (p *pendingAcknowledgement) addDecision(record seqset.DigestRecord) {
 	if !p.Deferred.IsEmpty() {
 		p.Deferred.Remove(record.Sequence) // the source would apply the notice instead of the outcome
+	}
+	if !p.Stored.IsEmpty() {
+		p.Stored.Remove(record.Sequence)
 	}
 	if len(p.Decisions) == 0 || !p.Decisions[len(p.Decisions)-1].canAppend(record.Sequence) {
 		p.Decisions = append(p.Decisions, decisionGroup{})
@@ -139,7 +144,8 @@ func (d *Destination) sendAcknowledgements(stream *inStream, pending *pendingAck
 }
 
 func (p *pendingAcknowledgement) isEmpty() bool {
-	return len(p.Decisions) == 0 && p.Sequences.IsEmpty() && p.Deferred.IsEmpty() && p.Dropped.IsEmpty()
+	return len(p.Decisions) == 0 && p.Sequences.IsEmpty() && p.Deferred.IsEmpty() && p.Dropped.IsEmpty() &&
+		p.Stored.IsEmpty()
 }
 
 // takeAcknowledgement removes the outcomes of one payload from pending, and returns that payload.
@@ -160,7 +166,7 @@ func (d *Destination) takeAcknowledgement(stream *inStream, pending *pendingAckn
 func (d *Destination) takeOutcomeGroup(stream *inStream, pending *pendingAcknowledgement) ir.OutcomeGroup {
 	if pending.Sequences.IsEmpty() {
 		if len(pending.Decisions) == 0 {
-			return pending.takeDeferralNotice()
+			return pending.takeNotice()
 		}
 		decisions := pending.Decisions[0]
 		pending.Decisions = pending.Decisions[1:]

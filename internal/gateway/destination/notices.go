@@ -17,9 +17,12 @@ func (d *Destination) reportDeferral(stream *inStream, attempt *ir.Attempt, head
 	}
 }
 
-// takeDeferralNotice removes one group's worth of sequences from Deferred or, once that is empty, from Dropped.
-func (p *pendingAcknowledgement) takeDeferralNotice() (group ir.OutcomeGroup) {
+// takeNotice removes one group's worth of sequences from the first of Deferred, Stored and Dropped that has any.
+func (p *pendingAcknowledgement) takeNotice() (group ir.OutcomeGroup) {
 	sequences, notice := &p.Deferred, ir.Outcome{Verdict: ir.VerdictDeferred}
+	if sequences.IsEmpty() {
+		sequences, notice = &p.Stored, streamrules.StorageNotice
+	}
 	if sequences.IsEmpty() {
 		sequences, notice = &p.Dropped, streamrules.DropNotice
 	}
@@ -30,10 +33,28 @@ func (p *pendingAcknowledgement) takeDeferralNotice() (group ir.OutcomeGroup) {
 	return group
 }
 
-// reportDrop answers an attempt over path whose message was not stored. It confirms no probe, because the resend
-// would be dropped too. A source with earlier rules would take the notice for a deferral.
-func (d *Destination) reportDrop(stream *inStream, path ir.Path, sequence uint64) {
+// hasRulesV4 reports whether both ends of stream have rules version 4.
+func (d *Destination) hasRulesV4(stream *inStream) bool {
+	return d.block.HasRulesV4() && !d.block.HasRulesV1() && d.block.Registry.GetLedger(stream.Stream.Source).HasRulesV4()
+}
+
+// reportStorage answers an attempt whose message waits for a predecessor or a budget, unless it is decided before the
+// acknowledgement is sent. The source would otherwise take the attempt for lost, and its path for faulty.
+func (d *Destination) reportStorage(stream *inStream, attempt *ir.Attempt, sequence uint64) {
+	if d.hasRulesV4(stream) {
+		if pending := d.scheduleAcknowledgement(stream, attempt); !pending.Deferred.Contains(sequence) {
+			pending.Stored.Add(sequence)
+		}
+	}
+}
+
+// reportDrop answers an attempt whose message was not stored. Under rules version 3 it confirms no probe, because the
+// resend would be dropped too. A source with earlier rules would take the notice for a deferral.
+func (d *Destination) reportDrop(stream *inStream, attempt ir.Attempt, sequence uint64) {
+	if !d.hasRulesV4(stream) {
+		attempt.Number = 1
+	}
 	if d.block.HasRulesV3() && d.block.Registry.GetLedger(stream.Stream.Source).HasRulesV3() {
-		d.scheduleAcknowledgement(stream, &ir.Attempt{Number: 1, Path: path}).Dropped.Add(sequence)
+		d.scheduleAcknowledgement(stream, &attempt).Dropped.Add(sequence)
 	}
 }

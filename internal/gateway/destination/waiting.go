@@ -97,7 +97,7 @@ func (d *Destination) storeWaiting(
 	record := ir.AppendStoredPacket(wire.AppendBytes(nil, owner), packet)
 	quota, limit := d.getWaitingQuota(stream.Stream, reason)
 	if !quota.Allows(owner, uint64(len(record)), limit) {
-		d.reportDrop(stream, packet.Attempt.Path, header.ID.Sequence)
+		d.reportDrop(stream, packet.Attempt, header.ID.Sequence)
 		awaited := "application " + header.ID.Application
 		if reason == waitPredecessor {
 			awaited = "a predecessor"
@@ -108,6 +108,7 @@ func (d *Destination) storeWaiting(
 	}
 	quota.Add(owner, uint64(len(record)))
 	sequence := header.ID.Sequence
+	d.reportStorage(stream, &packet.Attempt, sequence)
 	d.block.Store.Set(persist.GetMessageKey(persist.PrefixWaiting, stream.Stream, sequence), record)
 	switch reason {
 	case waitPredecessor:

@@ -37,6 +37,8 @@ type Network struct {
 	Ledgers []*Ledger
 	// Random is seeded.
 	Random *rand.Rand
+	// HasLinkReports makes the ledgers learn of stopped links after ReportDelay. Without it, every fault is silent.
+	HasLinkReports bool
 
 	t       testing.TB
 	keys    signature.Keyring
@@ -118,7 +120,9 @@ func (n *Network) GetLedger(name string) *Ledger {
 
 // Step advances the clock by Tick, applies final blocks, relays, and proposes blocks.
 func (n *Network) Step() {
-	n.Now = n.Now.Add(Tick)
+	if n.Now = n.Now.Add(Tick); n.HasLinkReports {
+		n.reportLinks()
+	}
 	for _, phase := range []func(*Ledger){(*Ledger).applyFinalBlocks, n.relayOutboxes, (*Ledger).proposeBlock} {
 		for _, ledger := range n.Ledgers {
 			if !ledger.IsDown {

@@ -26,6 +26,9 @@ type Link struct {
 	// queue holds the batches after the receiver's final cursor, as they are relayed.
 	queue                           []queuedBatch
 	relayAt, releaseAt, heartbeatAt ir.Time
+	// stoppedAt is when the link stopped, or 0, and report the report of that stop.
+	stoppedAt ir.Time
+	report    ir.LinkReport
 }
 
 type queuedBatch struct {

@@ -24,9 +24,7 @@ func (s *Scheduler) moveBlockedMessages(stream *GroupedStream, origin *Group) (h
 	if !s.block.HasRulesV3() || origin.Channel != overflowChannel || origin.NoPath != nil || len(origin.Requests) > 0 {
 		return false
 	}
-	// A move keeps origin from counting a failure, so without a recent outcome, a message stays if a failure of its
-	// path would explain the delay of its predecessor too.
-	now, mayHaveFailed := s.block.Time, s.block.HasRulesV4() && !s.hasTimelyOutcome(stream, origin)
+	now := s.block.Time
 	for _, sequence := range origin.Unsettled.List(0, maxSweepLength) {
 		message := stream.LoadMessage(sequence)
 		if s.getDueTime(stream, origin, origin.GetLastAttempt(message)) > now ||
@@ -34,9 +32,6 @@ func (s *Scheduler) moveBlockedMessages(stream *GroupedStream, origin *Group) (h
 			break
 		}
 		header := message.DecodeHeader()
-		if mayHaveFailed && stream.LoadMessage(header.Extension.Predecessor).First.Path == message.First.Path {
-			break
-		}
 		if s.hasRecentDrops(stream, origin) && !stream.FindGroup(header.Extension.Predecessor).isBlockedGroup() {
 			break
 		}

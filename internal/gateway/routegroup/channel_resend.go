@@ -42,7 +42,7 @@ func (s *Scheduler) hasTimelyAnswer(stream *GroupedStream, group *Group, getTime
 	path := group.Route.Path
 	expectedAt := s.block.Time.Add(-getOverdueSlack(path, group.Route.Floor))
 	return slices.ContainsFunc(stream.Groups, func(other *Group) bool {
-		return other.Route.Path == path && other.hasSameOwner(&group.Key) && getTime(&other.Retry) > expectedAt
+		return other.Route.Path == path && other.HasSameOwner(&group.Key) && getTime(&other.Retry) > expectedAt
 	})
 }
 
@@ -88,7 +88,7 @@ func (s *Scheduler) startChannelResends(stream *GroupedStream, confirmed *Group,
 	for _, group := range stream.Groups {
 		probe := group.Retry.Probe
 		if probe != nil && probe.Attempt.Path == path && group.isChannelGroup() &&
-			group.hasSameOwner(&confirmed.Key) {
+			group.HasSameOwner(&confirmed.Key) {
 			s.startResend(stream, group, path, probe.Through)
 		}
 	}

@@ -115,7 +115,7 @@ func (s *Scheduler) avoidPath(
 	failover.recordFailure(failed, now)
 	untilNextTry := s.GetRoundTrip(stream, group.Route.Path) + group.getBackoff(group.Route.Path)
 	remaining := oldest.DecodeHeader().Deadline.Sub(now)
-	request := s.NewRouteRequest(stream, group)
+	request := group.NewRouteRequest(s.block, stream.Stream)
 	getPenalty := s.newPenalty(failover.Failures)
 	maxFloor := group.Preferred.Floor + now.Sub(group.Retry.OverdueSince) + OverdueSlack + streamrules.AcknowledgementInterval
 	route, ok := routing.FindAlternate(s.block.Registry, request, maxFloor, getPenalty)
@@ -167,8 +167,8 @@ func (s *Scheduler) AvoidExpiredPath(stream *GroupedStream, origin *Group, messa
 	for _, group := range stream.Groups {
 		s.block.Work.AddWork(block.StepWork)
 		failover := &group.Failover
-		if group.Route.Path != failed || !group.hasSameOwner(&origin.Key) ||
-			group.TimeoutClass != GetTimeoutClass(timeout) ||
+		if group.Route.Path != failed || !group.HasSameOwner(&origin.Key) ||
+			group.TimeoutClass != backlog.GetTimeoutClass(timeout) ||
 			!group.AcceptsDeferral() || group.IsRouteStale || failover.isTestingCandidate(s.block.Time) ||
 			message.First.Time <= failover.ExpiredAt || group.Retry.HighestAcknowledged > message.Sequence {
 			continue
@@ -227,7 +227,7 @@ func (s *Scheduler) testCandidate(stream *GroupedStream, group *Group) bool {
 func (s *Scheduler) findTestRoute(
 	stream *GroupedStream, group *Group, maxFloor ir.Duration, isEligible func(routing.Route) bool,
 ) (routing.Route, bool) {
-	request, getPenalty := s.NewRouteRequest(stream, group), s.newPenalty(group.Failover.Failures)
+	request, getPenalty := group.NewRouteRequest(s.block, stream.Stream), s.newPenalty(group.Failover.Failures)
 	route, ok := routing.FindAlternate(s.block.Registry, request, maxFloor, func(route routing.Route) int {
 		if !isEligible(route) {
 			return math.MaxInt
@@ -316,7 +316,7 @@ func (s *Scheduler) listTestPaths(stream *GroupedStream, group *Group) []ir.Path
 // confirmFasterPath moves a group from a slow detour to another alternate path whose test is acknowledged.
 func (s *Scheduler) confirmFasterPath(stream *GroupedStream, group *Group, path ir.Path) {
 	if !s.block.HasRulesV3() || path == group.Route.Path || group.Failover.getFailureCount(path) == 0 ||
-		!routing.IsAllowed(s.block.Registry, s.NewRouteRequest(stream, group), path) {
+		!routing.IsAllowed(s.block.Registry, group.NewRouteRequest(s.block, stream.Stream), path) {
 		return
 	}
 	route := routing.Route{Path: path, Floor: routing.GetFloor(s.block.Registry, path)}

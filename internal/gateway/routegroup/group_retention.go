@@ -77,7 +77,7 @@ func (s *Scheduler) sharePathTest(stream *GroupedStream, tester *Group, attemptN
 	}
 	s.block.Work.AddWork(block.StepWork * len(stream.Groups))
 	for _, group := range stream.Groups {
-		if failover := &group.Failover; group.Unsettled.IsEmpty() && group.hasSameOwner(&tester.Key) &&
+		if failover := &group.Failover; group.Unsettled.IsEmpty() && group.HasSameOwner(&tester.Key) &&
 			group.Route == tester.Route && group.Preferred == tester.Preferred && failover.Candidate == nil {
 			failover.TestNumber = cmp.Or(failover.TestNumber, attemptNumber)
 			failover.TestAt = max(failover.TestAt, s.block.Time.Add(minTestInterval))

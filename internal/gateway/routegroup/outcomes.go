@@ -50,10 +50,10 @@ func (s *Scheduler) SuspendMessage(stream *GroupedStream, group *Group, sequence
 		return
 	}
 	index := slices.IndexFunc(stream.Groups, func(other *Group) bool {
-		return other.NeedsResolution && other.hasSameOwner(&group.Key)
+		return other.NeedsResolution && other.HasSameOwner(&group.Key)
 	})
 	if index < 0 {
-		suspended := newRouteGroup(group.getOwnerKey())
+		suspended := newRouteGroup(group.GetOwnerKey())
 		suspended.NeedsResolution = true
 		index, stream.Groups = len(stream.Groups), append(stream.Groups, suspended)
 	}

@@ -24,7 +24,8 @@ type attemptRequest struct {
 // RequestAttempt queues an attempt over path, or over the group's route if path is zero.
 func (s *Scheduler) RequestAttempt(stream *GroupedStream, group *Group, sequence uint64, path ir.Path) *ir.Error {
 	if s.block.HasRulesV1() {
-		return stream.MakeRequestedAttempt(group.Owner, sequence, cmp.Or(path, group.Route.Path))
+		_, err := stream.MakeRequestedAttempt(group.Owner, sequence, cmp.Or(path, group.Route.Path))
+		return err
 	}
 	if err := s.links.CheckOutboundShare(cmp.Or(path, group.Route.Path)[0], group.Owner,
 		links.PacketOverhead); err != nil {
@@ -51,7 +52,7 @@ func (s *Scheduler) makeRequestedAttempts(stream *GroupedStream, group *Group) {
 		}
 		s.block.Work.AddWork(block.KeyWork)
 		if group.Unsettled.Contains(sequence) && (group.NoPath == nil || request.Path.Len() > 0) {
-			_ = stream.MakeRequestedAttempt(group.Owner, sequence, cmp.Or(request.Path, group.Route.Path)) // a refused attempt counts as lost
+			_, _ = stream.MakeRequestedAttempt(group.Owner, sequence, cmp.Or(request.Path, group.Route.Path)) // a refused attempt counts as lost
 		}
 	}
 }

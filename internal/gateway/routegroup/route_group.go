@@ -1,12 +1,10 @@
 package routegroup
 
 import (
-	"math/bits"
 	"slices"
 
 	"github.com/fallowmere/hopgate/internal/gateway/backlog"
 	"github.com/fallowmere/hopgate/internal/gateway/block"
-	"github.com/fallowmere/hopgate/internal/gateway/quota"
 	"github.com/fallowmere/hopgate/internal/gateway/seqset"
 	"github.com/fallowmere/hopgate/internal/routing"
 	"github.com/fallowmere/hopgate/ir"
@@ -22,41 +20,18 @@ const (
 	overflowChannel = "*"
 )
 
-// Key is what the messages of a group have in common.
-type Key struct {
-	// Owner is charged for the messages and their retries; see shares. Sender is as in their headers,
-	// unless Owner is empty.
-	Owner, Sender string `json:",omitempty"`
-	Policy        ir.Policy
-	Via           []ir.LedgerID
-	TimeoutClass  int
-	// Channel is "sender/channel" or overflowChannel in a group of OpenChannelGroup, and empty in one of OpenGroup.
-	// See also deferredChannel and blockedPrefix.
-	Channel string
-}
+// Key has the Channel "sender/channel" or overflowChannel in a group of OpenChannelGroup, and none in one of OpenGroup.
+// See also deferredChannel and blockedPrefix.
+type Key = backlog.Key
 
-// Group is the unsettled messages of a stream that are routed and retried alike: those with one
-// owner, one policy, one pinned path and timeouts within a factor of two. Retry state is kept per group
+// Group is messages that are routed and retried alike. Retry state is kept per group
 // and not per message, so it does not grow with the backlog.
 type Group struct {
-	Key
-	// PoolCost is what the group counts against groupPoolSize.
-	PoolCost uint64 `json:",omitempty"`
-	// IsSettlement marks the group to which messages move after their deadline.
-	IsSettlement bool
-	// NeedsResolution marks the group of the messages whose outcome is unknown. It has no route and no timer.
-	NeedsResolution bool
-	Unsettled       seqset.Set
+	backlog.Group
 	// Dropped holds the sequences that drop notices have named to a deferred group. NextDropped is the next to resend.
 	Dropped     seqset.Set `json:",omitzero"`
 	NextDropped uint64     `json:",omitempty"`
 
-	// Preferred is the result of routing.FindPreferred, and Route the path that attempts take now.
-	// Both are zero while NoPath is set.
-	Preferred, Route routing.Route
-	NoPath           *ir.Error
-	// IsRouteStale is set from a revision until RefreshRoute.
-	IsRouteStale bool `json:",omitempty"`
 	// FormerPaths has the paths that a revision has replaced without a resend.
 	FormerPaths []formerPath `json:",omitempty"`
 
@@ -78,26 +53,7 @@ type formerPath struct {
 }
 
 func newRouteGroup(key Key) *Group {
-	return &Group{Key: key, CheckAt: ir.Never, Expiry: newExpiryState()}
-}
-
-// GetTimeoutClass returns the TimeoutClass of a message with timeout.
-func GetTimeoutClass(timeout ir.Duration) int { return bits.Len64(uint64(timeout)) }
-
-// getOwnerKey returns the key of the owner's groups that have no send options.
-func (k *Key) getOwnerKey() Key { return Key{Owner: k.Owner, Sender: k.Sender} }
-
-func (k *Key) hasSameOwner(other *Key) bool {
-	return k.Owner == other.Owner && k.Sender == other.Sender
-}
-
-// GetPolicySize returns the approximate number of bytes in the lists of policy.
-func GetPolicySize(policy *ir.Policy) int {
-	size := 2 * len(policy.ExcludedLedgers)
-	for _, name := range policy.Protocols {
-		size += 1 + len(name)
-	}
-	return size
+	return &Group{Group: backlog.Group{Key: key}, CheckAt: ir.Never, Expiry: newExpiryState()}
 }
 
 // matchGroup returns the stream's group with key, with a current route. Without one, it returns nil and
@@ -108,11 +64,8 @@ func (s *Scheduler) matchGroup(stream *GroupedStream, key *Key) (_ *Group, owned
 			continue
 		}
 		ownedCount++
-		a, b := &group.Policy, &key.Policy
-		s.block.Work.AddWork(2 * len(b.Protocols))
-		if group.TimeoutClass == key.TimeoutClass && group.Channel == key.Channel && group.Sender == key.Sender &&
-			slices.Equal(group.Via, key.Via) && a.MinThreshold == b.MinThreshold && a.MaxHops == b.MaxHops &&
-			slices.Equal(a.Protocols, b.Protocols) && slices.Equal(a.ExcludedLedgers, b.ExcludedLedgers) {
+		s.block.Work.AddWork(2 * len(key.Policy.Protocols))
+		if group.IsEqual(key) {
 			if group.IsRouteStale {
 				s.RefreshRoute(stream, group)
 			}
@@ -124,7 +77,7 @@ func (s *Scheduler) matchGroup(stream *GroupedStream, key *Key) (_ *Group, owned
 
 // getPoolCost returns the PoolCost of a group with key whose owner has ownedCount others in the stream.
 func (s *Scheduler) getPoolCost(key *Key, ownedCount int) uint64 {
-	policyCost := uint64(GetPolicySize(&key.Policy) / policyBytesPerGroup)
+	policyCost := uint64(backlog.GetPolicySize(&key.Policy) / policyBytesPerGroup)
 	if s.block.HasRulesV1() || ownedCount < freeGroups && policyCost == 0 {
 		return 0
 	}
@@ -219,25 +172,16 @@ func (s *Scheduler) OpenGroup(stream *GroupedStream, key *Key) (*Group, *ir.Erro
 // openSettlementGroup returns the group to which the messages of origin move after their deadline.
 func (s *Scheduler) openSettlementGroup(stream *GroupedStream, origin *Group) *Group {
 	for _, group := range stream.Groups {
-		if group.IsSettlement && group.hasSameOwner(&origin.Key) {
+		if group.IsSettlement && group.HasSameOwner(&origin.Key) {
 			return group
 		}
 	}
-	group := newRouteGroup(origin.getOwnerKey())
+	group := newRouteGroup(origin.GetOwnerKey())
 	path := ir.NewPath(ir.GetSettlementLink(stream.Stream.Source, stream.Stream.Destination))
 	group.IsSettlement, group.Route = true, routing.Route{Path: path, Floor: routing.GetFloor(s.block.Registry, path)}
 	group.Preferred = group.Route
 	s.addGroup(stream, group, 0)
 	return group
-}
-
-// NewRouteRequest returns the search for the paths that group may take, which charges the block's work.
-func (s *Scheduler) NewRouteRequest(stream *GroupedStream, group *Group) routing.Request {
-	return routing.Request{
-		Source: stream.Stream.Source, Destination: stream.Stream.Destination, Via: group.Via,
-		Policies:   []*ir.Policy{&s.block.Registry.GetApplication(stream.Stream.Application).Policy, &group.Policy},
-		CountSteps: func(stepCount int) { s.block.Work.AddWork(block.KeyWork + block.StepWork*stepCount) },
-	}
 }
 
 // RefreshRoute adapts a group to the registry in force. It keeps an alternate path that is still allowed.
@@ -246,7 +190,7 @@ func (s *Scheduler) RefreshRoute(stream *GroupedStream, group *Group) {
 	if group.IsSettlement || group.NeedsResolution {
 		return
 	}
-	request, before := s.NewRouteRequest(stream, group), group.Route
+	request, before := group.NewRouteRequest(s.block, stream.Stream), group.Route
 	isFailedOver := group.Route != group.Preferred
 	group.Preferred, group.NoPath = routing.FindPreferred(s.block.Registry, request)
 	if !isFailedOver || !routing.IsAllowed(s.block.Registry, request, group.Route.Path) {
@@ -326,31 +270,4 @@ func (s *GroupedStream) FindGroup(sequence uint64) *Group {
 		return s.Groups[index]
 	}
 	return nil
-}
-
-// HasUnsettled reports whether the group has a message of outcomes.
-func (group *Group) HasUnsettled(outcomes ir.OutcomeRange) bool {
-	if hasFirst := group.Unsettled.Contains(outcomes.First); hasFirst || outcomes.Count == 1 {
-		return hasFirst
-	}
-	next := group.Unsettled.List(outcomes.First, 1)
-	return len(next) > 0 && next[0] < outcomes.First+outcomes.Count
-}
-
-// FindUnsettled returns the lowest sequence of groups in [first, end), or end.
-func FindUnsettled(groups []*Group, first, end uint64) uint64 {
-	for _, group := range groups {
-		if next := group.Unsettled.List(first, 1); len(next) > 0 {
-			end = min(end, next[0])
-		}
-	}
-	return end
-}
-
-// GetCaller returns the client that owns the group's messages if their application sent them, and otherwise "".
-func (group *Group) GetCaller(application string) string {
-	if group.Sender != "" || group.Owner == quota.FormatApplicationOwner(application) {
-		return ""
-	}
-	return group.Owner
 }

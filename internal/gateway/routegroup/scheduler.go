@@ -1,8 +1,8 @@
 // Package routegroup decides when a source repeats a message and over which path: probes, resends, failover and expiry.
 // It keeps that state per group of messages that are routed alike.
 //
-// Logs of released rules versions replay through this package, so its behaviour is frozen: other retry logic goes
-// into a package of its own. Package source reads a Group, and changes it only through this package.
+// It applies up to rules version 3, and package retry after that. Logs of those versions replay through it, so its
+// behaviour is frozen. Package source reads a Group, and changes it only through this package.
 package routegroup
 
 import (
@@ -34,7 +34,7 @@ type RetryShares struct {
 type GroupedStream struct {
 	backlog.SavedStream
 	// Every unsettled message is in exactly one group.
-	Groups []*Group `json:"Lanes"`
+	Groups []*Group `json:"Lanes,omitempty"`
 	// IsUnreachable is set from the timeout of an expire attempt until the stream's next acknowledgement.
 	IsUnreachable bool `json:",omitempty"`
 }
@@ -72,3 +72,6 @@ func (s *Scheduler) GetNextWake() ir.Time {
 	}
 	return wake
 }
+
+// Reset clears the state and the shares, after the streams have given up their groups.
+func (s *Scheduler) Reset() { *s.state, *s.shares = State{}, RetryShares{} }

@@ -7,7 +7,6 @@ import (
 	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/gateway/quota"
-	"github.com/fallowmere/hopgate/internal/gateway/routegroup"
 	"github.com/fallowmere/hopgate/internal/gateway/streamrules"
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
@@ -51,7 +50,7 @@ func (s *Source) loadOutChannel(stream ir.Stream, sender, channel string) outCha
 	// Lost blocks may have continued a client's channel, and its next message would skip theirs. An application's
 	// state was rolled back with its channel. HasUnreconciledChannels covers those, and unrecorded ones.
 	if sender != "" && !c.isClosed() && c.last > 0 && c.last <= s.block.Ledger.Incarnation.GetOffset() {
-		if isIdleV1 := !c.isCounted && s.outStreams[stream].FindGroup(c.last) == nil; !isIdleV1 || !s.block.HasRulesV3() {
+		if isIdleV1 := !c.isCounted && !s.outStreams[stream].isUnsettled(c.last); !isIdleV1 || !s.block.HasRulesV3() {
 			c.next, c.last = 0, 0
 		}
 	}
@@ -77,26 +76,25 @@ func (s *Source) removeOutChannel(c *outChannel) {
 }
 
 // planOrderedSend loads c and sets the channel's part of header. It returns the group of the
-// predecessor, or nil if that is settled.
+// predecessor, which is zero if that is settled.
 func (s *Source) planOrderedSend(
 	plan *sendPlan, stream *outStream, header *ir.Header, c *outChannel,
-) (*routegroup.Group, *ir.Error) {
-	var group *routegroup.Group
+) (predecessorGroup group, _ *ir.Error) {
 	var digest ir.Hash
 	if earlier := plan.findChannelEnd(stream, header.Channel); earlier != nil {
-		*c, group = earlier.channel, earlier.group
+		*c, predecessorGroup = earlier.channel, earlier.group
 		digest = ir.HashMessage(s.block.Network, earlier.header.Append(nil), earlier.payloadHash)
 		c.addMessage(&earlier.header)
 		c.isCounted = true
 	} else {
 		*c = s.loadOutChannel(header.ID.Stream, header.Sender, header.Channel)
 		if err := s.checkOutChannel(plan, c, header); err != nil {
-			return nil, err
+			return group{}, err
 		}
-		group = stream.FindGroup(c.last)
+		predecessorGroup = stream.findGroup(c.last)
 		if !c.isCounted && !s.block.HasRulesV1() {
 			plan.newChannelCount++
-			if group == nil { // rules version 1 kept the record of an idle channel
+			if predecessorGroup.Group == nil { // rules version 1 kept the record of an idle channel
 				c.next, c.last = 1, 0
 			}
 		}
@@ -111,7 +109,7 @@ func (s *Source) planOrderedSend(
 			ApplicationVersion: header.GetApplicationVersion(), Predecessor: c.last, PredecessorDigest: digest,
 		}
 	}
-	return group, nil
+	return predecessorGroup, nil
 }
 
 // findChannelEnd returns the plan's last message on an ordered channel, or nil.

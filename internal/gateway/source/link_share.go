@@ -3,9 +3,9 @@ package source
 import (
 	"slices"
 
+	"github.com/fallowmere/hopgate/internal/gateway/backlog"
 	"github.com/fallowmere/hopgate/internal/gateway/collections"
 	"github.com/fallowmere/hopgate/internal/gateway/quota"
-	"github.com/fallowmere/hopgate/internal/gateway/routegroup"
 	"github.com/fallowmere/hopgate/internal/routing"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -86,7 +86,7 @@ func (s *Source) isBottleneck(stream *outStream, route routing.Route, link ir.Li
 
 // canAvoidLink reports whether the stream's application allows a path without link, with a floor up to maxFloor.
 func (s *Source) canAvoidLink(stream *outStream, link ir.LinkID, maxFloor ir.Duration) bool {
-	request := s.retry.NewRouteRequest(&stream.GroupedStream, &routegroup.Group{})
+	request := new(backlog.Key).NewRouteRequest(s.block, stream.Stream)
 	request.CountSteps = func(int) {}
 	getPenalty := func(route routing.Route) int { return slices.Index(route.Path.Links(), link) + 1 }
 	alternate, ok := routing.FindAlternate(s.block.Registry, request, maxFloor, getPenalty)

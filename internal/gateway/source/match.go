@@ -6,7 +6,6 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
-	"github.com/fallowmere/hopgate/internal/gateway/routegroup"
 	"github.com/fallowmere/hopgate/internal/gateway/seqset"
 	"github.com/fallowmere/hopgate/internal/gateway/streamrules"
 	"github.com/fallowmere/hopgate/ir"
@@ -14,7 +13,7 @@ import (
 
 // matchAcknowledgement returns the outcomes that a verified acknowledgement proves for the messages
 // that stream, which may be nil, has saved. They are sorted by their first sequence and may overlap.
-// Drop notices come last, because a deferral notice changes the group that they concern.
+// Drop notices come last, because a deferral notice names dropped messages too.
 // A refusal with a nil slice concerns the whole acknowledgement.
 func (s *Source) matchAcknowledgement(stream *outStream, packet *ir.Packet) ([]ir.OutcomeRange, *ir.Error) {
 	groups, err := s.decodeAcknowledgement(packet.Payload)
@@ -73,12 +72,11 @@ func (s *Source) decodeAcknowledgement(payload []byte) ([]ir.OutcomeGroup, error
 // appendUnbound appends outcomes that bind no digest. They count only for messages that were saved
 // under rules version 1, and leave the outcome of every later one unknown.
 func (s *outStream) appendUnbound(matched, ranges []ir.OutcomeRange) []ir.OutcomeRange {
+	groups := s.listGroups()
 	for _, outcomes := range ranges {
 		if outcomes.Verdict == ir.VerdictDeferred {
-			isAffected := func(group *routegroup.Group) bool {
-				return group.AcceptsDeferral() && group.HasUnsettled(outcomes)
-			}
-			if slices.ContainsFunc(s.Groups, isAffected) {
+			isAffected := func(g group) bool { return (g.v3 == nil || g.v3.AcceptsDeferral()) && g.HasUnsettled(outcomes) }
+			if slices.ContainsFunc(groups, isAffected) {
 				matched = append(matched, outcomes)
 			}
 			continue
@@ -89,8 +87,8 @@ func (s *outStream) appendUnbound(matched, ranges []ir.OutcomeRange) []ir.Outcom
 			matched, first = append(matched, outcomes), first+outcomes.Count
 		}
 		unknown := ir.OutcomeRange{First: first, Count: end - first, Outcome: ir.Outcome{Verdict: ir.VerdictUnknown}}
-		isAffected := func(group *routegroup.Group) bool { return !group.NeedsResolution && group.HasUnsettled(unknown) }
-		if first < end && slices.ContainsFunc(s.Groups, isAffected) {
+		isAffected := func(g group) bool { return !g.NeedsResolution && g.HasUnsettled(unknown) }
+		if first < end && slices.ContainsFunc(groups, isAffected) {
 			matched = append(matched, unknown)
 		}
 	}
@@ -136,7 +134,7 @@ func (s *Source) matchCommitment(
 // acknowledgement. Its work does not grow with the lengths of the ranges.
 func (s *Source) canSettleAny(stream *outStream, ranges []ir.OutcomeRange, packet *ir.Packet) (bool, *ir.Error) {
 	var refusal *ir.Error
-	for _, group := range stream.Groups {
+	for _, group := range stream.listGroups() {
 		s.block.Work.AddWork(block.StepWork * len(ranges))
 		if !group.Unsettled.IsEmpty() && slices.ContainsFunc(ranges, group.HasUnsettled) {
 			if refusal = s.block.Batch.CheckPolicy(packet, &group.Policy); refusal == nil {
@@ -152,7 +150,7 @@ func (s *Source) findSentDigest(stream *outStream, sequence uint64) (ir.Hash, bo
 	if digest, isStored := stream.Digests.Get(sequence); isStored || sequence > stream.UnboundThrough {
 		return digest, isStored
 	}
-	if stream.FindGroup(sequence) == nil {
+	if !stream.isUnsettled(sequence) {
 		return ir.Hash{}, false
 	}
 	return s.computeSentDigest(stream, sequence), true

@@ -1,52 +1,52 @@
 package source
 
 import (
-	"github.com/fallowmere/hopgate/internal/gateway/routegroup"
+	"cmp"
+
+	"github.com/fallowmere/hopgate/internal/gateway/links"
 	"github.com/fallowmere/hopgate/internal/routing"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
 
-// findUnsettledMessage returns the stream and the route group of an unsettled message.
-func (s *Source) findUnsettledMessage(id ir.MessageID) (*outStream, *routegroup.Group, *ir.Error) {
+// findUnsettledMessage returns the stream and the group of an unsettled message.
+func (s *Source) findUnsettledMessage(id ir.MessageID) (*outStream, group, *ir.Error) {
 	stream, err := s.findOutStream(id)
 	if err != nil {
-		return nil, nil, err
+		return nil, group{}, err
 	}
 	if verdict := stream.Settled.Get(id.Sequence); verdict != 0 {
-		return nil, nil, ir.Errorf(ir.CodeAlreadySettled, "%s has its outcome: %s",
+		return nil, group{}, ir.Errorf(ir.CodeAlreadySettled, "%s has its outcome: %s",
 			s.block.Registry.FormatMessageID(id), verdict)
 	}
-	return stream, stream.FindGroup(id.Sequence), nil
+	return stream, stream.findGroup(id.Sequence), nil
 }
 
 // findOwnMessage returns the stream and the group of an unsettled message that client may cancel or retry.
-func (s *Source) findOwnMessage(client *registry.Client, id ir.MessageID) (*outStream, *routegroup.Group, *ir.Error) {
-	stream, group, err := s.findUnsettledMessage(id)
+func (s *Source) findOwnMessage(client *registry.Client, id ir.MessageID) (*outStream, group, *ir.Error) {
+	stream, g, err := s.findUnsettledMessage(id)
 	if err == nil {
-		err = s.checkNotSuspended(group, id)
+		err = s.checkNotSuspended(g, id)
 	}
 	if err != nil {
-		return nil, nil, err
+		return nil, group{}, err
 	}
-	sender := group.Sender
-	if group.Owner == "" {
+	sender := g.Sender
+	if g.Owner == "" {
 		sender = stream.LoadMessage(id.Sequence).DecodeHeader().Sender
 	}
 	switch {
 	case client.Administrator || client.Name == sender:
-	case !s.block.HasRulesV4() || client.Name != group.GetCaller(stream.Stream.Application):
-		return nil, nil, ir.Errorf(ir.CodeUnauthorized,
+	case !s.block.HasRulesV4() || client.Name != g.GetCaller(stream.Stream.Application):
+		return nil, group{}, ir.Errorf(ir.CodeUnauthorized,
 			"only the sender of %s or an administrator may cancel or retry it", s.block.Registry.FormatMessageID(id))
 	case !s.allowsCallerCancel(stream, id.Sequence):
-		return nil, nil, ir.Errorf(ir.CodeUnauthorized,
+		return nil, group{}, ir.Errorf(ir.CodeUnauthorized,
 			"application %q sent %s, and does not let its caller cancel or retry it; an administrator may",
 			id.Application, s.block.Registry.FormatMessageID(id))
 	}
-	if group.IsRouteStale {
-		s.retry.RefreshRoute(&stream.GroupedStream, group)
-	}
-	return stream, group, nil
+	s.scheduler.updateRoute(stream, g)
+	return stream, g, nil
 }
 
 // allowsCallerCancel reports whether the caller of an unsettled message may cancel it. No caller may cancel an
@@ -60,7 +60,7 @@ func (s *Source) allowsCallerCancel(stream *outStream, sequence uint64) bool {
 func (s *Source) CancelMessage(client *registry.Client, id ir.MessageID) *ir.Error {
 	stream, group, err := s.findOwnMessage(client, id)
 	if err == nil && stream.MarkCancelled(id.Sequence) && group.NoPath == nil {
-		_ = s.retry.RequestAttempt(&stream.GroupedStream, group, id.Sequence, ir.Path{}) // the group's timers repeat a refused attempt
+		_ = s.scheduler.requestAttempt(stream, group, id.Sequence, ir.Path{}) // the group's timers repeat a refused attempt
 	}
 	return err
 }
@@ -73,7 +73,7 @@ func (s *Source) RetryMessage(client *registry.Client, retry *ir.Retry) *ir.Erro
 	}
 	var pinned routing.Route
 	if err = group.NoPath; len(retry.Via) > 0 && !group.IsSettlement {
-		request := s.retry.NewRouteRequest(&stream.GroupedStream, group)
+		request := group.NewRouteRequest(s.block, stream.Stream)
 		request.Via = retry.Via
 		pinned, err = routing.Find(s.block.Registry, request)
 	}
@@ -86,5 +86,10 @@ func (s *Source) RetryMessage(client *registry.Client, retry *ir.Retry) *ir.Erro
 		}
 		s.chargeSendRate(client.Name)
 	}
-	return s.retry.RequestAttempt(&stream.GroupedStream, group, retry.ID.Sequence, pinned.Path)
+	return s.scheduler.requestAttempt(stream, group, retry.ID.Sequence, pinned.Path)
+}
+
+// checkRequestedOutbox says whether the first outbox of path, or else of the route of g, has capacity for its owner.
+func (s *Source) checkRequestedOutbox(g group, path ir.Path) *ir.Error {
+	return s.links.CheckOutboundShare(cmp.Or(path, g.Route.Path)[0], g.Owner, links.PacketOverhead)
 }

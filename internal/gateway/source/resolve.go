@@ -3,13 +3,12 @@ package source
 import (
 	"github.com/fallowmere/hopgate/event"
 	"github.com/fallowmere/hopgate/internal/gateway/block"
-	"github.com/fallowmere/hopgate/internal/gateway/routegroup"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
 
 // checkNotSuspended refuses a client's attempt of a message whose outcome is unknown.
-func (s *Source) checkNotSuspended(group *routegroup.Group, id ir.MessageID) *ir.Error {
+func (s *Source) checkNotSuspended(group group, id ir.MessageID) *ir.Error {
 	if !group.NeedsResolution {
 		return nil
 	}

@@ -7,7 +7,6 @@ import (
 	"github.com/fallowmere/hopgate/internal/gateway/backlog"
 	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/links"
-	"github.com/fallowmere/hopgate/internal/gateway/routegroup"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -26,7 +25,7 @@ type sendPlan struct {
 
 type plannedSend struct {
 	stream      *outStream
-	group       *routegroup.Group
+	group       group
 	header      ir.Header
 	payload     []byte
 	payloadHash ir.Hash
@@ -37,11 +36,11 @@ type plannedSend struct {
 // planSend refuses what the source can tell will not work, and otherwise adds send to plan.
 func (s *Source) planSend(plan *sendPlan, sender string, send *ir.Send, payloadHash ir.Hash) (ir.MessageID, *ir.Error) {
 	timeout := cmp.Or(send.Timeout, ir.DefaultTimeout)
-	key := routegroup.Key{Policy: send.Policy, Via: send.Via, TimeoutClass: routegroup.GetTimeoutClass(timeout)}
+	key := backlog.Key{Policy: send.Policy, Via: send.Via, TimeoutClass: backlog.GetTimeoutClass(timeout)}
 	size := uint64(len(send.Payload))
 	if !s.block.HasRulesV1() {
 		key.Owner, key.Sender = plan.owner, sender
-		size += uint64(links.PacketOverhead + len(send.Channel) + routegroup.GetPolicySize(&send.Policy))
+		size += uint64(links.PacketOverhead + len(send.Channel) + backlog.GetPolicySize(&send.Policy))
 	}
 	s.block.Work.AddWork(block.MessageWork + int(size) + len(plan.sends)/2)
 	if err := s.checkSendLimits(plan, send, timeout, plan.bytes+size); err != nil {
@@ -52,7 +51,7 @@ func (s *Source) planSend(plan *sendPlan, sender string, send *ir.Send, payloadH
 		return ir.MessageID{}, err
 	}
 	stream := s.openOutStream(ir.Stream{Source: s.block.LedgerID, Destination: send.Destination, Application: send.Application})
-	group, err := s.retry.OpenGroup(&stream.GroupedStream, &key)
+	group, err := s.scheduler.openGroup(stream, &key)
 	if err != nil {
 		return ir.MessageID{}, err
 	}
@@ -60,7 +59,7 @@ func (s *Source) planSend(plan *sendPlan, sender string, send *ir.Send, payloadH
 		return ir.MessageID{}, ir.Errorf(ir.CodeDeadlineTooShort, "the timeout of %d ms is shorter than the path's floor of %d ms; raise it",
 			timeout, group.Preferred.Floor)
 	}
-	if err := s.links.CheckOutboundShare(group.Route.Path[0], group.Owner, plan.bytes+size); err != nil {
+	if err := s.scheduler.checkOutbox(group, plan.bytes+size); err != nil {
 		return ir.MessageID{}, err
 	}
 	if plan.isResending { // Nothing would repeat the send of a handler or of another producer.
@@ -80,15 +79,13 @@ func (s *Source) planSend(plan *sendPlan, sender string, send *ir.Send, payloadH
 			header.ID.Sequence++
 		}
 	}
-	predecessorGroup := group
 	var channel outChannel
 	if send.Ordered {
-		if predecessorGroup, err = s.planOrderedSend(plan, stream, &header, &channel); err != nil {
+		predecessorGroup, err := s.planOrderedSend(plan, stream, &header, &channel)
+		if err != nil {
 			return ir.MessageID{}, err
 		}
-	}
-	if predecessorGroup != nil && predecessorGroup != group {
-		group = s.retry.OpenChannelGroup(&stream.GroupedStream, group, sender+"/"+send.Channel)
+		group = s.scheduler.selectOrderedGroup(stream, group, predecessorGroup, &header)
 	}
 	plan.sends = append(plan.sends, plannedSend{
 		stream: stream, group: group, header: header, payload: send.Payload, payloadHash: payloadHash, channel: channel,
@@ -139,7 +136,7 @@ func (s *Source) commitSends(plan *sendPlan) (ids []ir.MessageID) {
 
 func (s *Source) saveMessage(send *plannedSend) {
 	stream, group, header := send.stream, send.group, &send.header
-	path := s.retry.SelectFirstPath(&stream.GroupedStream, group, header, send.payload)
+	path := s.scheduler.selectFirstPath(send)
 	message := &backlog.Message{
 		Sequence: header.ID.Sequence, Header: header.Append(make([]byte, 0, 64)), Payload: send.payload,
 		First: inspect.AttemptStatus{
@@ -154,7 +151,17 @@ func (s *Source) saveMessage(send *plannedSend) {
 	s.state.BacklogBytes += message.GetSize()
 	s.shares.Backlog.AddBytes(group.Owner, header.ID.Destination, message.GetSize())
 	s.block.Totals.Saved++
-	packet := stream.EnqueueAttempt(group.Owner, message, send.payloadHash, message.First)
+	s.scheduler.addMessage(send, message)
+}
+
+// makeFirstAttempt records the first attempt of a saved message. Unless isSent, the attempt enters no outbox, and is
+// thus like one that is lost on its first link.
+func (s *Source) makeFirstAttempt(send *plannedSend, message *backlog.Message, isSent bool) {
+	stream, group, header := send.stream, send.group, &send.header
+	packet := stream.NewPacket(message, send.payloadHash, message.First)
+	if isSent {
+		s.links.EnqueueOwnedPacket(packet, group.Owner)
+	}
 	s.recordSent(stream, message.Sequence, packet.Digest)
 	if header.ChannelSequence > 0 {
 		s.commitOrderedSend(send)
@@ -164,8 +171,6 @@ func (s *Source) saveMessage(send *plannedSend) {
 		Message:  block.DescribeMessage(header, packet),
 		IsPinned: len(group.Via) > 0 && s.block.HasRulesV3(),
 	})
-	s.retry.AddToGroup(&stream.GroupedStream, group, message, header.Deadline)
-	s.retry.TestPreferredPath(&stream.GroupedStream, group)
 }
 
 // handlerSender implements Sender.

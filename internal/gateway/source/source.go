@@ -1,5 +1,6 @@
 // Package source saves the messages that start at a ledger and settles their outcomes. It owns the streams, the
-// ordered channels and the backlog's shares. Package routegroup decides its retries.
+// ordered channels and the backlog's shares. Package retry, or up to rules version 3 package routegroup, decides its
+// retries.
 package source
 
 import (
@@ -10,6 +11,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/gateway/links"
 	"github.com/fallowmere/hopgate/internal/gateway/quota"
 	"github.com/fallowmere/hopgate/internal/gateway/restore"
+	"github.com/fallowmere/hopgate/internal/gateway/retry"
 	"github.com/fallowmere/hopgate/internal/gateway/routegroup"
 	"github.com/fallowmere/hopgate/internal/outcomelog"
 	"github.com/fallowmere/hopgate/internal/share"
@@ -26,6 +28,9 @@ type State struct {
 	SendBudget quota.TokenBucket
 	// StreamEnds maps each restored destination to what this ledger certifies for it.
 	StreamEnds map[ir.LedgerID]ir.StreamEnds
+	// HasRetryState is set from the first block of rules version 4, which moves all groups into package retry.
+	HasRetryState bool        `json:",omitempty"`
+	Retry         retry.State `json:",omitzero"`
 }
 
 // SendShares is each owner's part of the limits that a Source enforces. The names of its fields are a disk format.
@@ -43,11 +48,14 @@ type Source struct {
 	restore *restore.Tracker
 	links   *links.Table
 	host    *apphost.Host
-	retry   *routegroup.Scheduler
 	state   *State
 	shares  *SendShares
 	// OnOutcome gets each outcome that is settled under rules version 4 or later.
 	OnOutcome func(outcomelog.Entry)
+	// scheduler uses retry if State.HasRetryState is set, and otherwise groupsV3.
+	scheduler scheduler
+	retry     *retry.Scheduler
+	groupsV3  *routegroup.Scheduler
 	// outStreams indexes state.
 	outStreams map[ir.Stream]*outStream
 
@@ -56,15 +64,18 @@ type Source struct {
 	bottlenecks bottleneckCache
 }
 
-// Open returns the Source of state, and makes it the sender of host. retry must have no stream yet.
+// Open returns the Source of state, and makes it the sender of host. groupsV3 must have no stream yet.
 func Open(
 	context *block.Context, tracker *restore.Tracker, table *links.Table, host *apphost.Host,
-	retry *routegroup.Scheduler,
+	groupsV3 *routegroup.Scheduler,
 	state *State, shares *SendShares,
 ) *Source {
 	s := &Source{
-		block: context, restore: tracker, links: table, host: host, retry: retry, state: state, shares: shares,
-		outStreams: map[ir.Stream]*outStream{},
+		block: context, restore: tracker, links: table, host: host, state: state, shares: shares,
+		retry: retry.NewScheduler(context, &state.Retry), groupsV3: groupsV3, outStreams: map[ir.Stream]*outStream{},
+	}
+	if s.scheduler = (schedulerV3{s}); state.HasRetryState {
+		s.scheduler = retryScheduler{s}
 	}
 	for _, stream := range s.state.OutStreams {
 		s.attachOutStream(stream)
@@ -74,16 +85,21 @@ func Open(
 }
 
 // StartBlock precedes a block's transactions.
-func (s *Source) StartBlock() { s.retry.StartBlock() }
+func (s *Source) StartBlock() {
+	if !s.state.HasRetryState && s.block.HasRulesV4() && !s.block.HasRulesV1() {
+		s.migrateGroups()
+	}
+	s.groupsV3.StartBlock()
+}
 
 // RunTimers makes the attempts that are due.
-func (s *Source) RunTimers() { s.retry.ServiceGroups() }
+func (s *Source) RunTimers() { s.scheduler.runTimers() }
 
 // RefreshRoutes adapts the routes to a revision that has come into force.
-func (s *Source) RefreshRoutes() { s.retry.RefreshRoutes() }
+func (s *Source) RefreshRoutes() { s.scheduler.refreshRoutes() }
 
 // GetNextWake returns when RunTimers next has work, or ir.Never.
-func (s *Source) GetNextWake() ir.Time { return s.retry.GetNextWake() }
+func (s *Source) GetNextWake() ir.Time { return s.scheduler.getNextWake() }
 
 // HasPendingWork reports whether ContinueSettlement needs another block at once.
 func (s *Source) HasPendingWork() bool {

@@ -2,7 +2,6 @@ package source
 
 import (
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
-	"github.com/fallowmere/hopgate/internal/gateway/routegroup"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/routing"
 	"github.com/fallowmere/hopgate/ir"
@@ -21,10 +20,10 @@ func (s *Source) GetSourceStatus(id ir.MessageID) (inspect.SourceStatus, *ir.Err
 			IsResolved: stream.Resolved.Contains(id.Sequence), SavedAfter: stream.findRestartBefore(id.Sequence),
 		}, nil
 	}
-	return s.describeUnsettled(stream, stream.FindGroup(id.Sequence), id.Sequence), nil
+	return s.describeUnsettled(stream, stream.findGroup(id.Sequence), id.Sequence), nil
 }
 
-func (s *Source) describeUnsettled(stream *outStream, group *routegroup.Group, sequence uint64) inspect.SourceStatus {
+func (s *Source) describeUnsettled(stream *outStream, group group, sequence uint64) inspect.SourceStatus {
 	message := stream.LoadMessage(sequence)
 	status := inspect.SourceStatus{
 		Header: message.DecodeHeader(), Attempts: []inspect.AttemptStatus{message.First},
@@ -40,8 +39,8 @@ func (s *Source) describeUnsettled(stream *outStream, group *routegroup.Group, s
 	status.Caller = group.GetCaller(stream.Stream.Application)
 	status.Cursor = inspect.UnsettledCursor{Height: message.First.Height, ID: status.Header.ID}
 	status.Digest, _ = s.findSentDigest(stream, sequence)
-	status.NeedsResolution, status.IsDeferred = group.NeedsResolution, group.IsDeferred()
-	last := group.GetLastAttempt(message)
+	last, isDeferred := s.scheduler.describeMessage(group, message)
+	status.NeedsResolution, status.IsDeferred = group.NeedsResolution, isDeferred
 	if requested := stream.LoadRequestedAttempt(sequence); requested.Time >= last.Time {
 		last = requested
 	}
@@ -50,10 +49,8 @@ func (s *Source) describeUnsettled(stream *outStream, group *routegroup.Group, s
 		status.Attempts = append(status.Attempts, last)
 	}
 	status.ExpectedBy = last.Time.Add(routing.GetFloor(s.block.Registry, last.Path))
-	status.SettleBy = last.Time.Add(s.retry.GetRoundTrip(&stream.GroupedStream,
-		last.Path) + s.block.Ledger.FinalityDelay)
-	status.OverdueAt = message.First.Time.Add(s.retry.GetRoundTrip(&stream.GroupedStream,
-		message.First.Path) + s.block.Ledger.FinalityDelay)
+	status.SettleBy = last.Time.Add(s.scheduler.getRoundTrip(stream, last.Path) + s.block.Ledger.FinalityDelay)
+	status.OverdueAt = message.First.Time.Add(s.scheduler.getRoundTrip(stream, message.First.Path) + s.block.Ledger.FinalityDelay)
 	if group.NoPath != nil {
 		status.NoPath = group.NoPath.Detail
 	}
@@ -75,11 +72,11 @@ func (s *Source) describeStream(stream *outStream) inspect.Stream {
 	if described.Unsettled > 0 {
 		described.OldestTime = stream.LoadMessage(stream.Settled.Watermark + 1).First.Time
 	}
-	for _, group := range stream.Groups {
+	for _, group := range stream.listGroups() {
 		if group.NeedsResolution {
 			described.NeedsResolution += group.Unsettled.GetCardinality()
 		}
-		since := group.GetOverdueSince()
+		since := s.scheduler.getOverdueSince(group)
 		if since != 0 && (described.OverdueSince == 0 || since < described.OverdueSince) {
 			described.OverdueSince = since
 		}

@@ -2,6 +2,7 @@ package source
 
 import (
 	"github.com/fallowmere/hopgate/internal/gateway/backlog"
+	"github.com/fallowmere/hopgate/internal/gateway/retry"
 	"github.com/fallowmere/hopgate/internal/gateway/routegroup"
 	"github.com/fallowmere/hopgate/internal/gateway/seqset"
 	"github.com/fallowmere/hopgate/ir"
@@ -9,7 +10,9 @@ import (
 
 // outStream is the source's side of a stream.
 type outStream struct {
+	// GroupedStream has the groups up to rules version 3, and Retry those of later versions.
 	routegroup.GroupedStream
+	Retry retry.Stream `json:",omitzero"`
 	// Digests has those of the unsettled and the recently settled messages above UnboundThrough.
 	Digests seqset.DigestLog
 	// UnboundThrough is the last sequence that was saved under rules version 1.
@@ -31,7 +34,8 @@ type outStream struct {
 
 func (s *Source) attachOutStream(stream *outStream) {
 	stream.Attach(s.block, s.links)
-	s.retry.AddStream(&stream.GroupedStream)
+	s.groupsV3.AddStream(&stream.GroupedStream)
+	s.retry.AddStream(&stream.Retry, stream.Stream, &stream.SavedStream)
 	stream.Digests.Attach(s.block.Store, stream.Stream)
 	s.outStreams[stream.Stream] = stream
 }

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
-	"github.com/fallowmere/hopgate/internal/gateway/routegroup"
+	"github.com/fallowmere/hopgate/internal/gateway/retry"
 	"github.com/fallowmere/hopgate/internal/gateway/seqset"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/ir"
@@ -63,7 +63,7 @@ func (s *Source) startScan(
 		return nil, 0
 	}
 	scan := &unsettledScan{stream: stream}
-	for _, group := range stream.Groups {
+	for _, group := range stream.listGroups() {
 		if group.NeedsResolution || !filter.NeedsResolutionOnly {
 			scan.sequences.Or(&group.Unsettled.Bitmap)
 		}
@@ -91,7 +91,7 @@ func (s *Source) ReadUnsettledPage(
 	var scans []*unsettledScan
 	payloadBytes := 0
 	loadStatus := func(scan *unsettledScan, sequence uint64) {
-		status := s.describeUnsettled(scan.stream, scan.stream.FindGroup(sequence), sequence)
+		status := s.describeUnsettled(scan.stream, scan.stream.findGroup(sequence), sequence)
 		scan.status, scan.cursor = &status, status.Cursor
 		payloadBytes += status.PayloadSize
 	}
@@ -121,11 +121,11 @@ func (s *Source) ReadUnsettledPage(
 		if oldest.status == nil {
 			loadStatus(oldest, page.Next.ID.Sequence)
 		}
-		group := oldest.stream.FindGroup(page.Next.ID.Sequence)
+		group := oldest.stream.findGroup(page.Next.ID.Sequence)
 		switch {
 		case !filter.OverdueOnly || group.IsSettlement || oldest.status.OverdueAt < now:
 			page.Statuses = append(page.Statuses, *oldest.status)
-		case now.Sub(oldest.status.Attempts[0].Time) <= routegroup.OverdueSlack:
+		case now.Sub(oldest.status.Attempts[0].Time) <= retry.OverdueSlack:
 			// No round trip is shorter, so the group's later messages are not overdue, whatever paths they took.
 			oldest.sequences.AndNot(&group.Unsettled.Bitmap)
 		default:

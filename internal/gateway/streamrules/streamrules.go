@@ -26,6 +26,10 @@ func GetAcknowledgementInterval(current *registry.Registry, path ir.Path) ir.Dur
 // DropNotice is the outcome with which an acknowledgement names dropped messages.
 var DropNotice = ir.Outcome{Verdict: ir.VerdictDeferred, Result: []byte{1}}
 
+// StorageNotice is the outcome with which an acknowledgement names messages that wait for a predecessor or a budget.
+// Both ends need rules version 4.
+var StorageNotice = ir.Outcome{Verdict: ir.VerdictDeferred, Result: []byte{2}}
+
 // IsDropNotice reports whether outcome is DropNotice under the rules of the current block.
 func IsDropNotice(context *block.Context, outcome ir.Outcome) bool {
 	return outcome.Verdict == DropNotice.Verdict && bytes.Equal(outcome.Result, DropNotice.Result) &&

@@ -88,7 +88,7 @@ func listPromiseBugs() []Mutation {
 		newMutation("repeated_transaction_applied", getCheck(audit.RuleSavedTwice),
 			disableCondition("internal/gateway/producers/producer.go", "if", "transaction.Sequence <= p.last")),
 		newMutation("no_retry", sim.CheckSettlement,
-			Edit{Path: "internal/gateway/routegroup/timers.go", Old: "s.checkGroup(stream, group)",
+			Edit{Path: "internal/gateway/retry/check.go", Old: "s.checkGroup(stream, group)",
 				New: "group.CheckAt = ir.Never"}),
 		newMutation("unconfirmed_read", sim.CheckStaleRead,
 			Edit{Path: "internal/ledger/read.go",

@@ -6,12 +6,12 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fallowmere/hopgate/internal/knownissue"
+	"github.com/fallowmere/hopgate/internal/gateway/gatewaytest"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
 
-func TestKnownIssuePooledGroupOfAnIdleStreamLosesItsFailover(t *testing.T) {
+func TestNewGroupOfAnIdleStreamAvoidsAFailedPath(t *testing.T) {
 	f, send := newFixture(t), newSend(beta)
 	f.hub.IsDown = true
 	for index := range 9 {
@@ -20,10 +20,10 @@ func TestKnownIssuePooledGroupOfAnIdleStreamLosesItsFailover(t *testing.T) {
 	}
 	f.Settle(ir.Minute)
 	link := f.getSourceStatus(f.alpha.Send(1, send)[0]).Attempts[0].Path[0]
-	knownissue.Expect(t, link == f.GetLink("alpha", "hub").ID, "the ninth group starts on the failed path again")
+	expectEqual(t, "the first link of the ninth group", link, f.GetLink("alpha", "bypass").ID)
 }
 
-func TestKnownIssueShortTimeoutsOvertakeAResend(t *testing.T) {
+func TestShortTimeoutsDoNotOvertakeAResend(t *testing.T) {
 	f, send := newFixture(t), newOrderedSend("c")
 	f.hub.IsDown, send.Timeout = true, 12*ir.Second
 	var earlyCount uint64
@@ -31,10 +31,10 @@ func TestKnownIssueShortTimeoutsOvertakeAResend(t *testing.T) {
 		f.runLoad(ir.Second, 100, send)
 		earlyCount = max(earlyCount, f.countEarlyMessages())
 	}
-	knownissue.Expect(t, earlyCount > 0, "new ordered messages arrive before the resend of their predecessors")
+	expectEqual(t, "the count of early messages", earlyCount, 0)
 }
 
-func TestKnownIssueManyDroppedDeferredMessagesAreResentLate(t *testing.T) {
+func TestOneOfManyDroppedDeferredMessagesIsResentWithinMinutes(t *testing.T) {
 	f := newFixture(t)
 	f.reviseLedger(beta, func(ledger *registry.Ledger) { ledger.Limits.DeferredBytes = 16 << 10 })
 	for range 3 {
@@ -44,12 +44,10 @@ func TestKnownIssueManyDroppedDeferredMessagesAreResentLate(t *testing.T) {
 	f.Run(ir.Minute)
 	f.callScript(f.beta, "set:room")
 	f.Run(4 * ir.Minute)
-	isLate := f.getVerdict(id) != ir.VerdictExecuted
-	f.RunUntil(10*ir.Minute, "the execution", func() bool { return f.getVerdict(id) == ir.VerdictExecuted })
-	knownissue.Expect(t, isLate, "a dropped message is not resent for 4 minutes after its application became ready")
+	expectEqual(t, "the verdict", f.getVerdict(id), ir.VerdictExecuted)
 }
 
-func TestKnownIssueMixedChannelsKeepOverflowingASmallEarlyQuota(t *testing.T) {
+func TestMixedChannelsRecoverFromTwoFailoversWithASmallEarlyQuota(t *testing.T) {
 	f := newFixture(t)
 	f.reviseLedger(beta, func(ledger *registry.Ledger) { ledger.Limits.EarlyBytes = 450_000 })
 	load, maxLatency := f.newMixedLoad(300), f.trackLatency()
@@ -58,10 +56,10 @@ func TestKnownIssueMixedChannelsKeepOverflowingASmallEarlyQuota(t *testing.T) {
 	load.sendMessages(30*ir.Second, 500)
 	f.hub.IsDown, f.GetLedger("bypass").IsDown = false, true
 	load.sendMessages(60*ir.Second, 500)
-	knownissue.Expect(t, *maxLatency > 45*ir.Second, "ordered messages wait over 45 s on a working path")
+	expectAtMost(t, "the latency in ms", uint64(*maxLatency), 15000)
 }
 
-func TestKnownIssuePredecessorWaitsForASlowProbe(t *testing.T) {
+func TestPredecessorTakesTheDetourOfAnUrgentSuccessor(t *testing.T) {
 	t.Parallel()
 	getLastVerdict := func(timeouts ...ir.Duration) ir.Verdict {
 		f := newSeededFixture(t, 1)
@@ -78,11 +76,10 @@ func TestKnownIssuePredecessorWaitsForASlowProbe(t *testing.T) {
 		return f.getVerdict(id)
 	}
 	expectEqual(t, "the last verdict with equal timeouts", getLastVerdict(ir.Minute), ir.VerdictExecuted)
-	knownissue.Expect(t, getLastVerdict(ir.Minute, 4*ir.Minute) != ir.VerdictExecuted,
-		"raising every second timeout from 60 s to 240 s closes the channel")
+	expectEqual(t, "the last verdict with mixed timeouts", getLastVerdict(ir.Minute, 4*ir.Minute), ir.VerdictExecuted)
 }
 
-func TestKnownIssueManyBlockedChannelsShareAGroup(t *testing.T) {
+func TestLostMessageIsResentBesideManyBlockedChannels(t *testing.T) {
 	t.Parallel()
 	getVerdictAfterLoss := func(blockedCount int) ir.Verdict {
 		f := newSeededFixture(t, 1)
@@ -98,11 +95,10 @@ func TestKnownIssueManyBlockedChannelsShareAGroup(t *testing.T) {
 		return f.getVerdict(id)
 	}
 	expectEqual(t, "the verdict beside 1 blocked channel", getVerdictAfterLoss(1), ir.VerdictExecuted)
-	knownissue.Expect(t, getVerdictAfterLoss(60) != ir.VerdictExecuted,
-		"a lost message is not resent while 60 other channels wait for a predecessor")
+	expectEqual(t, "the verdict beside 60 blocked channels", getVerdictAfterLoss(60), ir.VerdictExecuted)
 }
 
-func TestKnownIssueOrderedMessagesExpireBesideALossyHub(t *testing.T) {
+func TestOrderedMessagesLeaveALossyHubBeforeTheirDeadlines(t *testing.T) {
 	f, random := newFixture(t), rand.New(rand.NewPCG(1, 1))
 	for step := range 400 {
 		if step == 50 {
@@ -116,5 +112,30 @@ func TestKnownIssueOrderedMessagesExpireBesideALossyHub(t *testing.T) {
 		f.Run(100)
 	}
 	failedCount := f.beta.GetOverview(f.Now).Totals.Failed
-	knownissue.Expect(t, failedCount > 0, fmt.Sprint(failedCount, " ordered messages failed although the bypass works"))
+	expectEqual(t, "the count of failed messages", failedCount, 0)
+}
+
+func TestSearchFindsTheOnlyWorkingOneOfManyPaths(t *testing.T) {
+	const hubCount = 8
+	ledgers := "{name: a, replicas: 4, finality_delay_ms: 200}, {name: b, replicas: 4, finality_delay_ms: 200}"
+	var links string
+	for index := range hubCount {
+		ledgers += fmt.Sprintf(", {name: h%d, replicas: 4, finality_delay_ms: %d}", index, 200+100*index)
+		for _, end := range []string{"a", "b"} {
+			links += fmt.Sprintf("{between: [%s, h%d], protocol: light_client}, ", end, index)
+		}
+	}
+	network := gatewaytest.New(t, 1, fmt.Sprintf("ledgers: [%s]\nlinks: [%s]", ledgers, links), script{})
+	for index := range hubCount - 1 {
+		network.GetLedger(fmt.Sprint("h", index)).IsDown = true
+	}
+	source, destination := network.GetLedger("a"), network.GetLedger("b")
+	send := newSend(destination.ID)
+	control := source.Send(1, send)[0]
+	send.Timeout = 30 * ir.Second
+	id := source.Send(1, send)[0]
+	network.Settle(2 * ir.Minute)
+	getVerdict := func(id ir.MessageID) ir.Verdict { return destination.GetDestinationStatus(id).Outcome.Verdict }
+	expectEqual(t, "the verdict with the default timeout", getVerdict(control), ir.VerdictExecuted)
+	expectEqual(t, "the verdict with a timeout of 30 s", getVerdict(id), ir.VerdictExecuted)
 }

@@ -1,0 +1,95 @@
+package retry
+
+import (
+	"slices"
+
+	"github.com/fallowmere/hopgate/internal/gateway/backlog"
+	"github.com/fallowmere/hopgate/internal/gateway/streamrules"
+	"github.com/fallowmere/hopgate/internal/routing"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// minExpirySlack is the least time beyond its floor that a message must have had for its expiry to count as a timeout.
+const minExpirySlack = ir.Second
+
+// Answer identifies the attempts that an acknowledgement answers: they took Path, and have at most Number.
+type Answer struct {
+	Path   ir.Path
+	Number uint64
+}
+
+// recordArrival notes that answer names message, which is in f. It reports whether that is the answer to the
+// message's last attempt.
+func (stream *Stream) recordArrival(f *flight, message *backlog.Message, answer Answer) bool {
+	if f.Attempt.Path != answer.Path || f.Attempt.Number > answer.Number {
+		return false
+	}
+	if f.State.isInTransit() {
+		sentAt := message.First.Time
+		if !f.isFirst() {
+			sentAt = f.StartedAt
+		}
+		record := stream.openPath(answer.Path)
+		record.AnsweredThrough = max(record.AnsweredThrough, sentAt)
+	}
+	return true
+}
+
+// RecordOutcome precedes the removal of message from group for an outcome in answer.
+func (s *Scheduler) RecordOutcome(stream *Stream, group *Group, message *backlog.Message, answer Answer) {
+	f := group.findFlight(message.Sequence)
+	if f == nil {
+		return
+	}
+	isLastAttempt := stream.recordArrival(f, message, answer)
+	if f.State == stateStored {
+		group.Parked.ProgressAt = s.block.Time
+	}
+	if f.State == stateStored || !f.isFirst() {
+		stream.ProgressAt = s.block.Time
+	}
+	switch {
+	case f.isFirst() || s.state.ResendAt == 0:
+	case isLastAttempt:
+		s.state.Budget.addCredits(group.Owner, resendGain*getResendCost(message))
+	case f.Attempt.Path != answer.Path:
+		s.chargeDuplicate(group.Owner, message)
+	}
+}
+
+// RecordExpiry counts the expiry of message as a timeout of its first path, if its deadline came before that timeout.
+func (s *Scheduler) RecordExpiry(stream *Stream, message *backlog.Message, deadline ir.Time) {
+	path, sentAt := message.First.Path, message.First.Time
+	timeout := deadline.Sub(sentAt)
+	if timeout < routing.GetFloor(s.block.Registry, path)+minExpirySlack || s.summarizeLinks(path).stoppedAt != 0 ||
+		s.getOutageDelay(path, sentAt) > 0 || timeout > s.GetRoundTrip(stream, path)+maxCongestionDelay {
+		return
+	}
+	if record := stream.openPath(path); record.AnsweredThrough < sentAt {
+		s.failPath(stream, record, conditionDown, minHoldDown)
+	} else if record.FailedAt < sentAt {
+		s.failPath(stream, record, conditionDegraded, lossHoldDown)
+	}
+}
+
+// FinishAnswer follows the last outcome or notice of an acknowledgement.
+func (s *Scheduler) FinishAnswer(stream *Stream, answer Answer) {
+	now, record := s.block.Time, stream.openPath(answer.Path)
+	record.AnsweredAt = now
+	record.recordProbeAnswer(answer.Number)
+	if record.Condition == conditionDown {
+		stream.setCondition(record, conditionDegraded)
+	}
+	if now.Sub(record.AnsweredThrough) <= s.GetRoundTrip(stream, answer.Path)-streamrules.AcknowledgementInterval {
+		s.restorePath(stream, record)
+	}
+	isReportedStopped := s.summarizeLinks(answer.Path).stoppedAt != 0
+	for _, group := range stream.Groups {
+		if isReportedStopped {
+			group.RouteExpiresAt = 0
+		}
+		if slices.ContainsFunc(group.Flights, func(f *flight) bool { return f.State != stateSent }) {
+			group.CheckAt = now
+		}
+	}
+}

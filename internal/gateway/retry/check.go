@@ -1,0 +1,178 @@
+package retry
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/fallowmere/hopgate/internal/gateway/streamrules"
+	"github.com/fallowmere/hopgate/internal/routing"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+const (
+	// maxCongestionDelay is how much longer a path may take while it still answers in order.
+	// Resending what a congested path has only delayed would add to the congestion.
+	maxCongestionDelay = 8 * ir.Second
+	// detourLead is how long before the last possible time a message with a deadline takes the detour.
+	detourLead = 10 * ir.Second
+)
+
+// listFlights returns a copy of Flights, for a loop that moves messages. That can leave a listed flight empty.
+func (group *Group) listFlights() []*flight { return slices.Clone(group.Flights) }
+
+// checkIfDue makes the group's route and the states of its messages current.
+func (s *Scheduler) checkIfDue(stream *Stream, group *Group) {
+	if s.UpdateRoute(stream, group); group.CheckAt <= s.block.Time && !stream.messages.IsSettling() {
+		s.checkGroup(stream, group)
+	}
+}
+
+// checkGroup applies the timeouts and the table to the group's flights, and decides which of them are resent.
+func (s *Scheduler) checkGroup(stream *Stream, group *Group) {
+	wake := ir.Never
+	for _, f := range group.listFlights() {
+		if f.State == stateHeld && s.getHeldTime(f.Attempt.Path) == ir.Never ||
+			f.State == stateOverdue && s.getCondition(stream, f.Attempt.Path) == conditionWorking {
+			s.moveFlight(stream, group, f, stateSent)
+		}
+	}
+	for _, f := range group.listFlights() {
+		if f.State.isInTransit() && !f.Sequences.IsEmpty() {
+			wake = min(wake, s.checkTimeout(stream, group, f))
+		}
+	}
+	s.UpdateRoute(stream, group)
+	for _, f := range group.listFlights() {
+		if f.State.isInTransit() && !f.Sequences.IsEmpty() {
+			s.applyPathCondition(stream, group, f)
+		}
+	}
+	wake = min(wake, s.checkParked(stream, group))
+	wake = min(wake, s.selectResendRoute(stream, group))
+	if !slices.ContainsFunc(group.Flights, func(f *flight) bool { return f.State > stateHeld || !f.isFirst() }) {
+		group.OverdueSince = 0
+	}
+	if group.CheckAt = ir.Never; wake != ir.Never {
+		group.CheckAt = s.block.ScheduleAt(max(wake, s.block.Time+1))
+	}
+	s.scheduleProbes(stream, group)
+}
+
+// getTimeout returns the time from an attempt of the group over path at sentAt until it is overdue. What the reports
+// and the block intervals add is limited, so that the group's deadlines leave time for another attempt.
+func (s *Scheduler) getTimeout(stream *Stream, group *Group, path ir.Path, sentAt ir.Time) ir.Duration {
+	timeout := s.GetRoundTrip(stream, path)
+	if group.Expiry.MinTimeout < 4*timeout {
+		timeout -= 2 * s.sumBlockIntervals(path)
+	}
+	return timeout + min(s.getOutageDelay(path, sentAt)+2*s.summarizeLinks(path).delay, group.Expiry.MinTimeout/4)
+}
+
+// checkTimeout handles the overdue messages of f, which is in transit. It returns when it next has work.
+func (s *Scheduler) checkTimeout(stream *Stream, group *Group, f *flight) (wake ir.Time) {
+	now, path := s.block.Time, f.Attempt.Path
+	sentAt := stream.getSentTime(f, f.Sequences.Minimum())
+	timeout := s.getTimeout(stream, group, path, sentAt)
+	if due := sentAt.Add(timeout); due > now {
+		return due
+	}
+	record, overdueEnd := stream.openPath(path), now.Add(1-timeout)
+	if sentAt < record.AnsweredThrough {
+		if f.State == stateSent {
+			s.failPath(stream, record, conditionDegraded, lossHoldDown)
+		}
+		s.moveByTime(stream, group, f, 0, min(record.AnsweredThrough, overdueEnd), stateQueued)
+		group.OverdueSince, group.Probes.RoundCount = cmp.Or(group.OverdueSince, now), 0
+		return s.getNextCheck(f)
+	}
+	silentAt := record.AnsweredAt.Add(streamrules.GetAcknowledgementInterval(s.block.Registry, path) + OverdueSlack)
+	if lateAt := sentAt.Add(timeout + maxCongestionDelay); now < min(silentAt, lateAt) {
+		return min(silentAt, lateAt)
+	}
+	group.OverdueSince, wake = cmp.Or(group.OverdueSince, now), ir.Never
+	switch {
+	case now < silentAt:
+		s.failPath(stream, record, conditionDegraded, minHoldDown)
+		overdueEnd, wake = overdueEnd.Add(-maxCongestionDelay), silentAt
+	case s.summarizeLinks(path).stoppedAt == 0: // A report explains the silence, and its withdrawal ends it.
+		s.failPath(stream, record, conditionDown, minHoldDown)
+	}
+	if f.State == stateSent {
+		s.moveByTime(stream, group, f, 0, overdueEnd, stateOverdue)
+		wake = min(wake, s.getNextCheck(f))
+	}
+	return wake
+}
+
+// getNextCheck returns when to check what a move has left of f: at the next timer, if anything.
+func (s *Scheduler) getNextCheck(f *flight) ir.Time {
+	if f.Sequences.IsEmpty() {
+		return ir.Never
+	}
+	return s.block.Time
+}
+
+// applyPathCondition moves the messages of f, which is in transit, that need not wait for their own timeout.
+func (s *Scheduler) applyPathCondition(stream *Stream, group *Group, f *flight) {
+	path, route := f.Attempt.Path, group.Route
+	if path != route.Path && group.NoPath == nil && s.getCondition(stream, route.Path) == conditionWorking {
+		// An attempt that arrives after the outcome of a new one would delay its successors on an ordered channel.
+		lead := routing.GetFloor(s.block.Registry, path) - route.Floor - s.GetRoundTrip(stream, route.Path)
+		s.moveByTime(stream, group, f, s.block.Time.Add(1-lead), ir.Never, stateQueued)
+	}
+	if record := stream.findPath(path); f.State != stateHeld {
+		if s.getCondition(stream, path) == conditionDown {
+			s.moveByTime(stream, group, f, s.getHeldTime(path), ir.Never, stateHeld)
+		}
+		if record != nil && record.Condition == conditionDown {
+			s.moveFlight(stream, group, f, stateOverdue)
+		}
+	}
+}
+
+// selectResendRoute sets ResendRoute and each HasBetterRoute. It returns when the route may next change by itself.
+// Messages take the Detour once the oldest is as late as that adds, or once its deadline requires it.
+func (s *Scheduler) selectResendRoute(stream *Stream, group *Group) (wake ir.Time) {
+	route, wake := group.Route, ir.Never
+	oldest, count := uint64(0), uint64(0)
+	for _, f := range group.Flights {
+		if f.State == stateHeld || f.State == stateOverdue || f.State == stateQueued {
+			oldest, count = min(cmp.Or(oldest, f.Sequences.Minimum()), f.Sequences.Minimum()), count+f.Sequences.GetCardinality()
+		}
+	}
+	if count > 0 && group.Detour != (routing.Route{}) && route != group.Detour {
+		message, floor := stream.messages.LoadMessage(oldest), group.Detour.Floor
+		lead := detourLead + estimateResendTime(message, count)
+		if wake = message.First.Time.Add(min(floor, group.Expiry.MinTimeout-floor-lead)); wake <= s.block.Time {
+			route, wake = group.Detour, ir.Never
+		}
+	}
+	current := s.getCondition(stream, route.Path)
+	if group.NoPath != nil || current == conditionDown {
+		route = routing.Route{}
+	}
+	for _, f := range group.Flights {
+		if route != group.ResendRoute {
+			f.Next = 0
+		}
+		f.HasBetterRoute = (f.State == stateHeld || f.State == stateOverdue) && current < s.getCondition(stream, f.Attempt.Path)
+		if record := stream.findPath(route.Path); f.HasBetterRoute && f.State == stateOverdue && current != conditionWorking &&
+			s.hasRecentAnswer(stream, record) {
+			// The route answers late, so the cause may be common to both paths, and the silent one no slower.
+			lag := min(record.AnsweredAt.Sub(record.AnsweredThrough), group.Expiry.MinTimeout/8)
+			if at := stream.getSentTime(f, f.Sequences.Minimum()).Add(2 * lag); at > s.block.Time {
+				f.HasBetterRoute, wake = false, min(wake, at)
+			}
+		}
+	}
+	if group.ResendRoute = route; slices.ContainsFunc(group.Flights, group.needsResend) {
+		s.state.ResendAt = s.block.Time
+	}
+	return wake
+}
+
+// needsResend reports whether f, a flight of the group, has messages that wait only for the budget of resends.
+func (group *Group) needsResend(f *flight) bool {
+	return (f.State == stateQueued || f.HasBetterRoute) && group.ResendRoute.Path.Len() > 0 &&
+		!f.Sequences.IsEmpty() && f.Sequences.Maximum() >= f.Next
+}

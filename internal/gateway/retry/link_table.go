@@ -1,0 +1,166 @@
+package retry
+
+import (
+	"slices"
+
+	"github.com/fallowmere/hopgate/internal/gateway/block"
+	"github.com/fallowmere/hopgate/internal/gateway/collections"
+	"github.com/fallowmere/hopgate/internal/routing"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+const (
+	// maxReportedDelay bounds what a report of a slow link adds to a timeout, because the report may be false.
+	maxReportedDelay = ir.Minute
+	// heldSinceMargin covers the overhead of an attempt's hops before a stopped link.
+	heldSinceMargin = ir.Second
+	// suspicionListTime exceeds the longest interval between probes.
+	suspicionListTime = ir.Minute
+)
+
+// linkRecord is what a source knows of one direction of a link.
+type linkRecord struct {
+	// Reports has the last reports of the link's sender and of its receiver.
+	Reports [2]ir.LinkReport `json:",omitzero"`
+	// StoppedAt and ResumedAt are the start and the end of the last reported stop. ResumedAt is 0 until its end.
+	StoppedAt, ResumedAt ir.Time `json:",omitempty"`
+	// FailureCount counts the paths with the link that have timed out since its last timely acknowledgement. A source
+	// cannot tell which link of a path failed, but the faulty one is in every failed path and so counts highest.
+	FailureCount int `json:",omitempty"`
+	// HoldUntil is when an acknowledgement may first reset FailureCount.
+	HoldUntil ir.Time `json:",omitempty"`
+}
+
+func (r *linkRecord) isStopped() bool {
+	return r != nil && (r.Reports[0].Fault.IsStopped() || r.Reports[1].Fault.IsStopped())
+}
+
+func (r *linkRecord) hasFault() bool {
+	return r != nil && (r.Reports[0].Fault != 0 || r.Reports[1].Fault != 0)
+}
+
+// getHeldSince returns the earliest HeldSince of a stopped link.
+func (r *linkRecord) getHeldSince() ir.Time {
+	heldSince := ir.Never
+	for _, report := range r.Reports {
+		if report.Fault.IsStopped() {
+			heldSince = min(heldSince, report.HeldSince)
+		}
+	}
+	return heldSince
+}
+
+// ApplyLinkReport enters report into the table. It ignores one whose reporter is no end of a registered link.
+func (s *Scheduler) ApplyLinkReport(report *ir.LinkReport) {
+	profile := s.block.Registry.GetProfile(report.Link)
+	if profile == nil || report.Link.IsSettlement() {
+		return
+	}
+	end := slices.Index([]ir.LedgerID{profile.From.ID, profile.To.ID}, report.Reporter)
+	if end < 0 {
+		return
+	}
+	link := collections.OpenEntry(&s.state.Links, report.Link)
+	wasStopped := link.isStopped()
+	link.Reports[end] = *report
+	s.state.Version++
+	switch {
+	case !wasStopped && link.isStopped():
+		link.StoppedAt, link.ResumedAt = s.block.Time, 0
+	case wasStopped && !link.isStopped():
+		link.ResumedAt = s.block.Time
+		s.clearTimeouts(report.Link)
+	}
+}
+
+// clearTimeouts takes the end of a stop of id as the evidence that the silent paths with it work again. A probe of a
+// path with a challenge window would take two windows. It clears nothing that is in its hold-down time, so false
+// reports bring a path back no more often than probes do.
+func (s *Scheduler) clearTimeouts(id ir.LinkID) {
+	for _, stream := range s.streams {
+		s.block.Work.AddWork(block.StepWork * len(stream.Paths))
+		for _, record := range stream.Paths {
+			if record.Condition == conditionDown && slices.Contains(record.Path.Links(), id) {
+				s.restorePath(stream, record)
+			}
+		}
+	}
+}
+
+// linkSummary is what the table says of the links of a path and of its reverse, which acknowledgements take.
+type linkSummary struct {
+	// condition is that which the reports alone give.
+	condition condition
+	// stoppedAt is the start of the latest stop among the links that are stopped now, or 0.
+	stoppedAt ir.Time
+	// delay is the sum of the slow links' delays.
+	delay        ir.Duration
+	failureCount int
+}
+
+func (s *Scheduler) summarizeLinks(path ir.Path) (summary linkSummary) {
+	addLink := func(link *linkRecord, ifStopped condition) {
+		switch {
+		case link.isStopped():
+			summary.condition, summary.stoppedAt = max(summary.condition, ifStopped), max(summary.stoppedAt, link.StoppedAt)
+		case link.hasFault():
+			summary.condition = max(summary.condition, conditionDegraded)
+			summary.delay += min(max(link.Reports[0].Delay, link.Reports[1].Delay), maxReportedDelay)
+		}
+	}
+	for _, id := range path.Links() {
+		if link := s.state.Links[id]; link != nil {
+			summary.failureCount += link.FailureCount
+			addLink(link, conditionDown)
+		}
+		addLink(s.state.Links[id.Reverse()], conditionOneWay)
+	}
+	return summary
+}
+
+// getOutageDelay returns the most that a stop which has ended has delayed an attempt over path at sentAt.
+func (s *Scheduler) getOutageDelay(path ir.Path, sentAt ir.Time) (delay ir.Duration) {
+	for _, id := range path.Links() {
+		for _, link := range []*linkRecord{s.state.Links[id], s.state.Links[id.Reverse()]} {
+			if link != nil && link.ResumedAt > sentAt {
+				delay = max(delay, link.ResumedAt.Sub(max(link.StoppedAt, sentAt))+OverdueSlack)
+			}
+		}
+	}
+	return delay
+}
+
+// getHeldTime returns the source's time from which on the attempts over path may not have passed a stopped link, or
+// ir.Never. An earlier attempt that was late is left to its timeout.
+func (s *Scheduler) getHeldTime(path ir.Path) ir.Time {
+	heldTime := ir.Never
+	for index, id := range path.Links() {
+		if link := s.state.Links[id]; link.isStopped() {
+			var lead ir.Duration
+			if index > 0 {
+				lead = routing.GetFloor(s.block.Registry, ir.NewPath(path[:index]...)) + heldSinceMargin
+			}
+			heldTime = min(heldTime, link.getHeldSince().Add(-lead))
+		}
+	}
+	return heldTime
+}
+
+// ListSuspectedLinks returns the links that the source avoids because of its own timeouts, in order. It omits those of
+// paths that no message has needed for suspicionListTime: nothing would probe them and take them off the list.
+func (s *Scheduler) ListSuspectedLinks(now ir.Time) (links []ir.LinkID) {
+	for _, stream := range s.streams {
+		for _, record := range stream.Paths {
+			if record.Condition == conditionWorking || now.Sub(max(record.FailedAt, record.LastProbe.Time)) > suspicionListTime {
+				continue
+			}
+			for _, id := range record.Path.Links() {
+				if link := s.state.Links[id]; link != nil && link.FailureCount > 0 && !s.block.Registry.GetProfile(id).Link.Removed {
+					links = append(links, id)
+				}
+			}
+		}
+	}
+	slices.Sort(links)
+	return slices.Compact(links)
+}

@@ -1,0 +1,136 @@
+package retry
+
+import (
+	"github.com/fallowmere/hopgate/internal/gateway/block"
+	"github.com/fallowmere/hopgate/internal/routing"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+const (
+	// nearFloorMargin is how much slower than the preferred path a path may be to replace it at once. Detecting a fault
+	// takes about as long.
+	nearFloorMargin = 4 * ir.Second
+	// routeLifetime bounds the age of a route while the preferred path has a fault, because recent answers count.
+	routeLifetime = 5 * ir.Second
+)
+
+// RefreshRoutes follows a revision. Each group searches its paths at its next send or timer.
+func (s *Scheduler) RefreshRoutes() {
+	for _, stream := range s.streams {
+		for _, group := range stream.Groups {
+			group.IsRouteStale = true
+		}
+	}
+}
+
+// isOutdated reports whether an event since the selection of the group's route may have changed the best one.
+func (s *Scheduler) isOutdated(group *Group) bool {
+	return group.IsRouteStale || group.TableVersion != s.state.Version || group.RouteExpiresAt == 0
+}
+
+// UpdateRoute makes the group's routes current.
+func (s *Scheduler) UpdateRoute(stream *Stream, group *Group) {
+	if !s.isOutdated(group) && s.block.Time < group.RouteExpiresAt {
+		return
+	}
+	if group.IsRouteStale {
+		s.findPreferredRoute(stream, group)
+	}
+	group.TableVersion, group.RouteExpiresAt, group.Detour = s.state.Version, ir.Never, routing.Route{}
+	if len(group.Flights) > 0 {
+		group.CheckAt = s.block.Time
+	}
+	if group.NoPath == nil && !group.IsSettlement && !group.NeedsResolution {
+		s.selectRoute(stream, group)
+	}
+}
+
+// findPreferredRoute adapts the group to the registry in force, and queues the messages on paths that it forbids.
+func (s *Scheduler) findPreferredRoute(stream *Stream, group *Group) {
+	switch group.IsRouteStale = false; {
+	case group.NeedsResolution:
+	case group.IsSettlement:
+		path := ir.NewPath(ir.GetSettlementLink(stream.id.Source, stream.id.Destination))
+		group.Preferred = routing.Route{Path: path, Floor: routing.GetFloor(s.block.Registry, path)}
+	default:
+		request := group.NewRouteRequest(s.block, stream.id)
+		group.Preferred, group.NoPath = routing.FindPreferred(s.block.Registry, request)
+		for _, f := range group.listFlights() {
+			if path := f.Attempt.Path; f.State.isInTransit() && group.NoPath == nil && path != group.Preferred.Path &&
+				!routing.IsAllowed(s.block.Registry, request, path) {
+				s.moveFlight(stream, group, f, stateQueued)
+			}
+		}
+	}
+	group.Route = group.Preferred
+}
+
+// Bit offsets of the parts of a penalty. The condition counts most.
+const penaltyConditionShift, penaltyFailureShift = 56, 1
+
+// getPenalty ranks a path. Of the working ones, that with the fewest timeouts on its links is best, and then one that
+// is known to answer. Of those that are down, the last to have answered is best, so a path that has failed gets new
+// messages again only after evidence.
+func (s *Scheduler) getPenalty(stream *Stream, path ir.Path) int {
+	s.block.Work.AddWork(block.StepWork * path.Len())
+	links, record := s.summarizeLinks(path), stream.findPath(path)
+	current := s.combineConditions(stream, links, record)
+	penalty := int(current) << penaltyConditionShift
+	switch {
+	case current == conditionWorking && s.hasRecentAnswer(stream, record):
+		penalty += links.failureCount << penaltyFailureShift
+	case current == conditionWorking:
+		penalty += links.failureCount<<penaltyFailureShift + 1
+	case current == conditionDown && record != nil:
+		penalty += int(s.block.Time - record.AnsweredAt)
+	case current == conditionDown:
+		penalty += int(s.block.Time)
+	}
+	return penalty
+}
+
+// isFaultless reports whether a path with penalty works and has no suspected link.
+func isFaultless(penalty int) bool { return penalty>>penaltyFailureShift == 0 }
+
+// getMaxFloor returns a floor above which a path is too slow for every message of the group.
+func (group *Group) getMaxFloor() ir.Duration { return 1 << group.TimeoutClass }
+
+// selectRoute sets Route to the best of the paths that are about as fast as the preferred one. If that is down, it
+// takes the Detour once the outage has lasted as long as the detour adds, which at most doubles the least delay.
+func (s *Scheduler) selectRoute(stream *Stream, group *Group) {
+	preferredPenalty := s.getPenalty(stream, group.Preferred.Path)
+	if isFaultless(preferredPenalty) {
+		group.Route = group.Preferred
+		return
+	}
+	group.RouteExpiresAt = s.block.Time.Add(routeLifetime)
+	nearFloor := group.Preferred.Floor + max(nearFloorMargin, s.summarizeLinks(group.Preferred.Path).delay)
+	if group.Route.Floor <= nearFloor && isFaultless(s.getPenalty(stream, group.Route.Path)) {
+		return
+	}
+	request := group.NewRouteRequest(s.block, stream.id)
+	getPenalty := func(route routing.Route) int { return s.getPenalty(stream, route.Path) }
+	near, ok := routing.FindAlternate(s.block.Registry, request, min(nearFloor, group.getMaxFloor()), getPenalty)
+	if !ok || getPenalty(near)>>penaltyFailureShift >= preferredPenalty>>penaltyFailureShift {
+		near = group.Preferred
+	}
+	group.Route = near
+	nearCondition := s.getCondition(stream, near.Path)
+	if nearCondition == conditionWorking {
+		return
+	}
+	getCondition := func(route routing.Route) int { return int(s.getCondition(stream, route.Path)) }
+	detour, ok := routing.FindAlternate(s.block.Registry, request, group.getMaxFloor(), getCondition)
+	if !ok || getCondition(detour) >= int(nearCondition) || !condition(getCondition(detour)).isUsable() {
+		return
+	}
+	if group.Detour = detour; nearCondition == conditionDown {
+		record := stream.openPath(near.Path)
+		downSince := max(s.summarizeLinks(near.Path).stoppedAt, record.FailedAt, record.AnsweredAt)
+		if at := downSince.Add(detour.Floor - nearFloor); at <= s.block.Time {
+			group.Route = detour
+		} else {
+			group.RouteExpiresAt = min(group.RouteExpiresAt, at)
+		}
+	}
+}
