@@ -142,3 +142,20 @@ func TestAttestorGetsTheCheckpointsOfOneTickInOneWrite(t *testing.T) {
 		t.Errorf("%d requests took %d writes, expected fewer than half as many", frameCount, len(requests))
 	}
 }
+
+func TestWitnessPollsOfNeighboursShareRaftRounds(t *testing.T) {
+	f := newStarFixture(t, 12)
+	f.World.RunFor(8 * time.Second)
+	writes := f.recordWrites()
+	f.World.RunFor(10 * time.Second)
+	leader, queryCount := f.GetLeader(source), 0
+	for _, neighbour := range f.Registry.ListNeighbours(source) {
+		received := writes[direction{f.GetLeader(neighbour), leader}]
+		queryCount += len(received) - countWritesWithout(clientwire.KindWitnessQuery, received)
+	}
+	for _, follower := range f.profile.Validators.Members {
+		if count := len(writes[direction{leader, follower}]); queryCount < 200 || count > queryCount/2 {
+			t.Errorf("%s got %d writes for %d queries, expected at most half as many", follower, count, queryCount)
+		}
+	}
+}

@@ -165,6 +165,7 @@ func (r *Replica) startWitnessPoll() {
 func (p *witnessPoll) stop() {
 	if p != nil {
 		p.timer.stop()
+		p.queries.timer.stop()
 	}
 }
 
@@ -254,6 +255,11 @@ func (p *witnessPoll) sendQueries() {
 	interval := longWitnessInterval
 	if isWaiting {
 		interval = min(time.Duration(p.roundCount)*shortWitnessInterval, longWitnessInterval)
+	} else if isPolling {
+		// All ledgers poll at the same block times, so that a witness confirms their queries with shared Raft rounds.
+		// The margin keeps a small correction of the clock from repeating a poll.
+		now := r.env.Elapsed() + r.clock.stampOffset
+		interval += (now + shortWitnessInterval).Truncate(interval) - now
 	}
 	if !isComplete || isPolling {
 		r.setDeadline(&p.timer, r.env.Elapsed()+interval, func(*Replica) { p.sendQueries() })

@@ -4,16 +4,21 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"time"
 )
 
 // An answer must cover every transaction that the witness had committed when the query arrived. So a leader answers
 // only after its admissionScan, and once a majority has confirmed that it still leads. It waits for no finality.
+
+// confirmationDelay covers the spread of the neighbours' simultaneous polls, which then share one Raft round.
+const confirmationDelay = 10 * time.Millisecond
 
 // witnessQueries has the queries that a leader has not answered yet, by the keys of their routes.
 type witnessQueries struct {
 	// confirming waits for the read state with context. queued has those that arrived after its request.
 	confirming, queued map[string]receivedQuery
 	context            []byte
+	timer              deadline
 }
 
 type receivedQuery struct {
@@ -37,10 +42,11 @@ func (p *witnessPoll) receiveQuery(route witnessRoute, query []byte) error {
 }
 
 func (p *witnessPoll) requestConfirmation() {
-	if q := &p.queries; q.confirming == nil && q.queued != nil {
-		q.confirming, q.queued = q.queued, nil
-		q.context = p.replica.newReadContext()
-		p.replica.node.ReadIndex(q.context)
+	if q := &p.queries; q.confirming == nil && q.queued != nil && q.timer.timer == nil {
+		p.replica.setDeadline(&q.timer, p.replica.env.Elapsed()+confirmationDelay, func(r *Replica) {
+			q.confirming, q.queued, q.context = q.queued, nil, r.newReadContext()
+			r.node.ReadIndex(q.context)
+		})
 	}
 }
 

@@ -139,7 +139,9 @@ func TestLostBatchStopsALedgerWhenItsSkippedWitnessReturns(t *testing.T) {
 				n.saveMessage(alpha, "other")
 				n.World.RunFor(5 * time.Second)
 			}
+			n.World.RunFor(time.Second) // The followers record the service, so that the successor does not wait.
 			n.Start(n.GetLeader(alpha))
+			n.waitForLeader(alpha)
 			n.World.Filter = nil
 			n.World.Partition(n.listReplicas(alpha), n.listReplicas(beta)) // The backlog precedes the first answer.
 			n.startAll(others)
