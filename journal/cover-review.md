@@ -1,4 +1,4 @@
-The libraries of covers are in the product; see [the port](hash-linked-checkpoints.md#the-port-of-the-libraries). Sublinks and the code in the ledgers are only in commit e47890b.
+Covers are in the product; see [the port](hash-linked-checkpoints.md#the-port-to-the-ledgers). Sublinks are only in commit e47890b.
 
 # Review of hash-linked checkpoints and sublinks
 

@@ -1,4 +1,4 @@
-The libraries are in the product, but no ledger links its checkpoints yet: see [the port](#the-port-of-the-libraries). The earlier sections describe commit e47890b.
+This design is in the product under rules version 4. The first sections describe commit e47890b; the last two describe the port of [the libraries](#the-port-of-the-libraries) and of [the ledgers](#the-port-to-the-ledgers).
 
 # Hash-linked checkpoints
 
@@ -83,7 +83,7 @@ The leaders' checks at admission, one certificate at a time, are another 5% of t
 
 ## The port of the libraries
 
-`merkle`, `ir`, both verifiers and `internal/forge` came from e47890b, without sublinks. Ledgers still compute exactly what 635ed7f does.
+`merkle`, `ir`, both verifiers and `internal/forge` came from e47890b, without sublinks. That step changed nothing that a ledger computes.
 
 | Problem | Options | Choice and reason |
 |---|---|---|
@@ -108,22 +108,51 @@ Unlinked data, on a machine under other load. Ranges of alternating or simultane
 `Apply` was slower in 8 of 11 pairs, by 5% in the mean of the last five. Profiles of three pairs had equal totals (37.0 and 37.3 s), and 0.43 against 0.24 s in `convertPackets`. The guess is cache misses on the
 larger `Hop`. Its encoded fields were made adjacent before the last five pairs; the noise hides whether that helps.
 
-### What ledgers need in order to link
+## The port to the ledgers
 
-Every item that changes a block depends on rules version 4. e47890b has most of the code.
+| Problem | Options | Choice and reason |
+|---|---|---|
+| e47890b linked under every rules version but 1, which changes old blocks. A revision also reaches the ledgers at different heights | Link once every ledger of the registry has version 4; link per receiver; link from the ledger's own activation on | The last. The first still has that race, and the second needs two roots per block. A ledger starts to accept and to emit in one block, so no unlinked batch has a linked hop |
+| The receiver has not activated yet | `malformed`, `unavailable` or `paused` | `paused`. Relayers retry it with the same evidence, and neither it nor the batches pipelined behind it are logged. Inside a block it stays `malformed` |
+| A new leader scans pending blocks under the applied registry, and they may follow the activation | Pass the format to admission, or always decode links there | Always. Only a block's decoder depends on the rules |
+| A stored packet with covers has no version | A rules test at each of two stores, or a prefix | The prefix 0, which no verified packet's bundle has, and only with a cover. Without one the bytes are those of earlier rules, so no caller tests the rules |
+| A stored packet's signatures were verified again when it resumed, which a covered hop may fail | | No second check, under any rules: keys never change, so the result is equal. Epochs and links are still checked |
+| Invalid signatures under a cover | Charge the link, or not | Not. The charge protects the CPU, and they are never verified. The leader's sample charges them until the block refunds it |
+| e47890b raised the default `early_bytes` to 4 GiB | Gate it, or omit it | Omit it. It served sublinks. A test pins the defaults, because no replay fixture reaches one |
+| The archive's reader of e47890b looked for a cover by index | | By position, in every incarnation's directory and saved tail, also behind a damaged header: a restore now offsets the indices. Each candidate is verified anyway |
 
-1. **Format.** `decodeTransaction` uses `LinkedFormat` if the registry of its batch has rules version 4 for the ledger.
-2. **Activation.** Below version 4, admission must refuse a delivery with a retryable error and no log entry if it decodes in `LinkedFormat` and `IsLinked`. Today that is a logged `malformed`; inside a block it must stay so.
-   A linked hop in an *unlinked* authentic batch consumes the batch and loses its packets, so a ledger that accepts links must link every batch, from the same block on.
-   Its links to a ledger below version 4 then stall until that one activates. That includes a ledger restored from before the activation, and the relayers and agents, which must all have the new decoder.
-3. **Sealing.** Keep an `ir.Chain` in the replicated state, omitted while empty. Set `Encoder.Chain`, and call `Chain.Seal` in place of `SealCheckpoint`. Set `GetGroupSpan` from the block schedule.
-4. **Groups.** `Prepare` makes one `verifier.Group` per log entry, and never of any other set of blocks, in replay too. After a revision within an entry it prepares the whole entry again. Call `AddForwardedHop` if a delivery has a
-   transit packet. The leader's admission must go on verifying each delivery's own evidence.
-5. **Forgery charge.** `hop_sample.go` verifies a sampled hop alone, while `countForgedSignatures` does not count a covered one. Decide whether invalid signatures under a cover are charged.
-6. **Stored packets.** Waiting and deferred messages use `AppendStoredPacket`, `DecodeStoredPacket` and `AddVerifiedPacket`. That encoding has no version, so mark it apart from the stored bundles of earlier rules.
-   Covers count against `early_bytes`; a higher default must also depend on version 4.
-7. **History.** Keep `StoredCovers` in the state, clear it at each entry's start, and call `AttachCovers`. Set `History.Arrivals`, which e47890b does for smaller references into the log. Both give history version 3,
-   which earlier archivers and SDKs (`client/failed.go`) cannot read.
-8. **Proofs.** The API and the archive call `ReplaceInvalidEvidence` with `History.ListCovers`. The API reads earlier records, and falls back to a status proof on `pruned`. The archive also searches earlier incarnations' directories.
-9. **Tests and docs.** Merge `ListLinkAttacks` into `ListAttacks`, and let `chaos forge` and the simulator honour `IsCoverable`. Port `sim/cover_attacks.go`, its planted bugs and `forgetest/covered.go`.
-   Limit `TestLedgerRefusesLinkedEvidenceAsRelease635ed7fDoes` to version 3. Rewrite the specification's two sentences that ledgers do not link, and say in the changelog that linked proofs need a new verifier.
+A cover adds about 50 B, a certificate and 32 B per step to each covered hop of a waiting message. That is calculated; its effect on the number of messages that fit was not measured.
+
+### Measurements
+
+10 ledgers of 5 replicas, the reference's shares of 1 to 4 hops, 4,000 messages/s for 24 s, a window of 3 s. Other work kept the machine's load average at 35 to 170.
+Alternating runs of one binary ranged from 484 to 693 µs, so the binaries ran side by side, three times:
+
+| | e47890b | Port | Port with `getChain` returning nil |
+|---|---|---|---|
+| CPU under load, µs per message | 411; 501; 552 | 453; 537; 587 | 475; 601; 634 |
+| `Prepare`, seconds of samples | 9.7 | 10.2 | 15.6 |
+| Certificates/s | 240; 245; 241 | 240; 243; 241 | 240; 236; 234 |
+| Disk per message, B | 5,925; 5,792; 5,939 | 5,816; 5,957; 5,936 | 5,909; 5,743; 5,874 |
+
+Links by themselves thus save 5 to 11%. The commit before the schedule and the links, 4d697d5, took 862 to 890 µs where e47890b took 573 to 624, in alternating runs.
+Evidence at four hops was 441 B with links, as in e47890b, and 405 B without.
+
+The port first took 1.11 times e47890b's CPU (696 against 625 µs, twice). Three copies that e47890b lacked explained 25 µs, in one run: of each batch for its publication, of each payload for the inbox,
+and a header per transit packet. The remaining 6 to 10% are spread: the largest item is socket writes, with a quarter of the difference, and no function of ours has more than 6% of it.
+Interned names, which e47890b had, would gain about 0.5% and were left out.
+
+With the gateways of the reference network in virtual time, at 2,100 messages per block interval for 60 intervals:
+
+| Hops | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| Evidence per message, rules version 3, B | 134 | 223 | 556 | 1,058 |
+| The same, version 4 | 159 | 251 | 622 | 1,180 |
+| Largest of every 20th proof, version 4, B | 1,374 | 2,129 | 2,862 | 3,509 |
+
+That harness overstates the real network, where e47890b had 846 and 988 B at four hops, so it does not decide the limit of 1,100 B.
+
+### The simulator
+
+As half of one compromised hub's forgeries, the attacks on covers occurred about once per seed, and a planted bug needed up to 56 seeds. As a fault of all hubs, 200 seeds had 616, 87 and 91 attacks at 2, 3 and 4 hops,
+and seed 2 caught all three bugs. A waiting message without its covers needed 106 seeds, because a resend usually replaces the corrupted attempt. That bug is left to `TestWaitingMessageKeepsTheCoverOfItsCorruptedHop`.
