@@ -9,8 +9,13 @@ import (
 	"github.com/fallowmere/hopgate/registry"
 )
 
-// minFlushInterval is the least time between two rounds in which new advertisements are logged and passed on.
-const minFlushInterval = 100 * time.Millisecond
+const (
+	// minFlushInterval is the least time between two rounds in which new advertisements are logged and passed on.
+	minFlushInterval = 100 * time.Millisecond
+	// A neighbour that a revision adds sends heartbeats only once it has applied that revision too. Its silence counts
+	// after its finality delay and rolloutTimeout.
+	rolloutTimeout = 10 * time.Second
+)
 
 // session is the state of one period in which the replica leads and serves.
 type session struct {
@@ -50,29 +55,34 @@ func (s *session) runEvent(handle func()) {
 	}
 	m.Inspect(func(machine statemachine.Machine) {
 		gateway, ok := machine.(Gateway)
-		if !ok || gateway.CheckRollback() != nil || !gateway.GetRegistry().GetLedger(m.config.Ledger).HasRulesV4() {
+		if !ok || gateway.CheckRollback() != nil {
 			return
 		}
 		s.gateway, s.registry, s.now = gateway, gateway.GetRegistry(), m.GetTime()
 		if s.registry != s.neighboursRegistry {
 			s.updateNeighbours()
 		}
-		handle()
+		if s.registry.GetLedger(m.config.Ledger).HasRulesV4() {
+			handle()
+		}
 	})
 }
 
 // updateNeighbours follows the registry. A ledger with earlier rules may run a release that sends no heartbeats.
 func (s *session) updateNeighbours() {
-	previous := s.neighbours
+	previous, isRevision := s.neighbours, s.neighboursRegistry != nil
 	s.neighbours, s.neighboursRegistry = nil, s.registry
 	for _, profile := range s.registry.GetOutbound(s.monitor.config.Ledger) {
-		if profile.Link.Removed || !profile.To.HasRulesV4() {
+		if profile.Link.Removed || !profile.From.HasRulesV4() || !profile.To.HasRulesV4() {
 			continue
 		}
 		peer := findNeighbour(s.neighbours, profile.To.ID)
 		if peer == nil {
 			if peer = findNeighbour(previous, profile.To.ID); peer == nil {
 				peer = &neighbour{ledger: profile.To.ID, heardAt: s.now}
+				if isRevision {
+					peer.silentTickCount = -int((profile.To.FinalityDelay.Std() + rolloutTimeout) / tickInterval)
+				}
 			}
 			peer.links = slices.DeleteFunc(peer.links, func(link *outboundLink) bool {
 				return s.registry.GetProfile(link.id).Link.Removed

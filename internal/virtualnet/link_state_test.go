@@ -226,3 +226,18 @@ func TestLinkThatCarriesHalfOfItsLoadIsSlowAndNotStopped(t *testing.T) {
 	n.requireStableFaults(expected, time.Minute)
 	n.requireFaults("", time.Minute)
 }
+
+func TestNeighbourThatActivatesRulesV4LaterIsNotUnreachable(t *testing.T) {
+	n := startPairWithRules(t, 3)
+	n.World.RunFor(5 * time.Second)
+	activated := slices.Clone(n.current.Records().Ledgers)
+	for index := range activated {
+		activated[index].RulesVersion = 4
+	}
+	n.World.Filter = func(from, _ string, frame []byte) bool {
+		return !linkstate.IsFrame(frame) || !slices.Contains(n.listReplicas(beta), from)
+	}
+	n.installRevision(alpha, registry.Records{Ledgers: activated})
+	n.requireStableFaults("", 8*time.Second)
+	n.requireFaults("alpha: alpha>beta unreachable, alpha: beta>alpha unreachable", 8*time.Second)
+}
