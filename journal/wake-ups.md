@@ -1,4 +1,4 @@
-The figures in this file are of commit e47890b. Its runtime is in the product; [runtime-port.md](runtime-port.md) has the port and what it omits.
+The figures in this file are of commit e47890b. Its runtime and its agents are in the product; [runtime-port.md](runtime-port.md) and [agents-port.md](agents-port.md) have the ports and what they omit.
 
 # Wake-ups, polls and the agents' cost
 
