@@ -40,6 +40,7 @@ The producers' ticks are a loss without the schedule: they took the mean of `sub
 | 76d04c9 | 151; 158 | 56; 57 | 76; 73 | 0.6; 0.4 | 8; 14 |
 
 At 4,000 messages/s, single runs had a p99 of 335, 156 and 186 ms. The load average was 140 during the second and 160 during the third, whose `apply` and `signing` were half as long again.
+Side by side at that rate, once, e47890b and bef6210 both had 150 ms. The replicas took 2,009 and 2,240 millicores, and the agents 344 and 370.
 
 ## The first minute
 
