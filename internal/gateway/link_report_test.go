@@ -315,3 +315,21 @@ func TestActivationOfRulesVersion4KeepsEveryMessage(t *testing.T) {
 		})
 	}
 }
+
+func TestTimeoutThatAReportExplainsCountsAgainstNoLink(t *testing.T) {
+	f := newTwinHubFixture(t)
+	f.GetLedger("bypass").IsDown, f.GetLink("hub", "beta").Delay = true, 20*ir.Second
+	f.reportLink("hub", "beta", ir.LinkSlow, 0)
+	f.runLoad(10*ir.Second, 1, newSend(beta))
+	for _, avoided := range f.alpha.GetOverview(f.Now).AvoidedLinks {
+		expectEqual(t, "whether a link is avoided for a timeout", avoided.Fault == 0, false)
+	}
+}
+
+func TestSuspectedLinkMovesNoOtherStreamToASlowerPath(t *testing.T) {
+	f := newFixture(t)
+	f.GetLink("hub", "beta").Filter = func(packet *ir.Packet) bool { return readHeader(packet).ID.Destination != gamma }
+	f.runLoad(8*ir.Second, 1, newSend(gamma))
+	expectEqual(t, "the hub of the failed stream", f.getFirstHub(newSend(gamma)), "bypass")
+	expectEqual(t, "the hub of another stream", f.getFirstHub(newSend(beta)), "hub")
+}

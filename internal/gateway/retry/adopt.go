@@ -31,7 +31,7 @@ func (s *Scheduler) AdoptGroup(stream *Stream, former FormerGroup) *Group {
 		s.addGroup(stream, group, getPoolCost(&key, ownedCount))
 	}
 	if former.Route != former.Preferred {
-		s.failPath(stream, stream.openPath(former.Preferred.Path), conditionDown, minHoldDown)
+		s.failPath(stream, stream.openPath(former.Preferred.Path), s.block.Time, conditionDown, minHoldDown)
 	}
 	if group.Unsettled.Or(&former.Unsettled.Bitmap); former.NeedsResolution || former.Unsettled.IsEmpty() {
 		return group

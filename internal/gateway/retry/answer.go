@@ -66,9 +66,9 @@ func (s *Scheduler) RecordExpiry(stream *Stream, message *backlog.Message, deadl
 		return
 	}
 	if record := stream.openPath(path); record.AnsweredThrough < sentAt {
-		s.failPath(stream, record, conditionDown, minHoldDown)
+		s.failPath(stream, record, sentAt, conditionDown, minHoldDown)
 	} else if record.FailedAt < sentAt {
-		s.failPath(stream, record, conditionDegraded, lossHoldDown)
+		s.failPath(stream, record, sentAt, conditionDegraded, lossHoldDown)
 	}
 }
 

@@ -79,7 +79,7 @@ func (s *Scheduler) checkTimeout(stream *Stream, group *Group, f *flight) (wake 
 	record, overdueEnd := stream.openPath(path), now.Add(1-timeout)
 	if sentAt < record.AnsweredThrough {
 		if f.State == stateSent {
-			s.failPath(stream, record, conditionDegraded, lossHoldDown)
+			s.failPath(stream, record, sentAt, conditionDegraded, lossHoldDown)
 		}
 		s.moveByTime(stream, group, f, 0, min(record.AnsweredThrough, overdueEnd), stateQueued)
 		group.OverdueSince, group.Probes.RoundCount = cmp.Or(group.OverdueSince, now), 0
@@ -92,10 +92,10 @@ func (s *Scheduler) checkTimeout(stream *Stream, group *Group, f *flight) (wake 
 	group.OverdueSince, wake = cmp.Or(group.OverdueSince, now), ir.Never
 	switch {
 	case now < silentAt:
-		s.failPath(stream, record, conditionDegraded, minHoldDown)
+		s.failPath(stream, record, sentAt, conditionDegraded, minHoldDown)
 		overdueEnd, wake = overdueEnd.Add(-maxCongestionDelay), silentAt
 	case s.summarizeLinks(path).stoppedAt == 0: // A report explains the silence, and its withdrawal ends it.
-		s.failPath(stream, record, conditionDown, minHoldDown)
+		s.failPath(stream, record, sentAt, conditionDown, minHoldDown)
 	}
 	if f.State == stateSent {
 		s.moveByTime(stream, group, f, 0, overdueEnd, stateOverdue)

@@ -24,6 +24,8 @@ type linkRecord struct {
 	Reports [2]ir.LinkReport `json:",omitzero"`
 	// StoppedAt and ResumedAt are the start and the end of the last reported stop. ResumedAt is 0 until its end.
 	StoppedAt, ResumedAt ir.Time `json:",omitempty"`
+	// RecoveredAt is when the last fault of any kind was withdrawn.
+	RecoveredAt ir.Time `json:",omitempty"`
 	// FailureCount counts the paths with the link that have timed out since its last timely acknowledgement. A source
 	// cannot tell which link of a path failed, but the faulty one is in every failed path and so counts highest.
 	FailureCount int `json:",omitempty"`
@@ -61,7 +63,7 @@ func (s *Scheduler) ApplyLinkReport(report *ir.LinkReport) {
 		return
 	}
 	link := collections.OpenEntry(&s.state.Links, report.Link)
-	wasStopped := link.isStopped()
+	wasStopped, hadFault := link.isStopped(), link.hasFault()
 	link.Reports[end] = *report
 	s.state.Version++
 	switch {
@@ -69,18 +71,22 @@ func (s *Scheduler) ApplyLinkReport(report *ir.LinkReport) {
 		link.StoppedAt, link.ResumedAt = s.block.Time, 0
 	case wasStopped && !link.isStopped():
 		link.ResumedAt = s.block.Time
+	}
+	if hadFault && !link.hasFault() {
+		link.RecoveredAt = s.block.Time
 		s.clearTimeouts(report.Link)
 	}
 }
 
-// clearTimeouts takes the end of a stop of id as the evidence that the silent paths with it work again. A probe of a
+// clearTimeouts takes the end of a fault of id as the evidence that the failed paths with it work again. A probe of a
 // path with a challenge window would take two windows. It clears nothing that is in its hold-down time, so false
 // reports bring a path back no more often than probes do.
 func (s *Scheduler) clearTimeouts(id ir.LinkID) {
 	for _, stream := range s.streams {
 		s.block.Work.AddWork(block.StepWork * len(stream.Paths))
 		for _, record := range stream.Paths {
-			if record.Condition == conditionDown && slices.Contains(record.Path.Links(), id) {
+			if record.Condition != conditionWorking &&
+				(slices.Contains(record.Path.Links(), id) || slices.Contains(record.Path.Links(), id.Reverse())) {
 				s.restorePath(stream, record)
 			}
 		}
@@ -128,6 +134,15 @@ func (s *Scheduler) getOutageDelay(path ir.Path, sentAt ir.Time) (delay ir.Durat
 		}
 	}
 	return delay
+}
+
+// hasReportedFault reports whether a link of path or of its reverse has had a reported fault at any time from since on.
+func (s *Scheduler) hasReportedFault(path ir.Path, since ir.Time) bool {
+	hasFault := func(id ir.LinkID) bool {
+		link := s.state.Links[id]
+		return link.hasFault() || link != nil && link.RecoveredAt >= since
+	}
+	return slices.ContainsFunc(path.Links(), func(id ir.LinkID) bool { return hasFault(id) || hasFault(id.Reverse()) })
 }
 
 // getHeldTime returns the source's time from which on the attempts over path may not have passed a stopped link, or

@@ -130,9 +130,10 @@ func (stream *Stream) setCondition(record *pathRecord, next condition) {
 	}
 }
 
-// failPath records a timeout that leaves the path of record in condition next. Only the first of a series counts
-// against its links, so that messages which fail on every path keep no other stream off a link.
-func (s *Scheduler) failPath(stream *Stream, record *pathRecord, next condition, holdDown ir.Duration) {
+// failPath records that an attempt at sentAt has timed out, which leaves the path of record in condition next.
+// That counts against the path's links unless a report explains it. Only the first timeout of a series does, so that
+// messages which fail on every path keep no other stream off a link.
+func (s *Scheduler) failPath(stream *Stream, record *pathRecord, sentAt ir.Time, next condition, holdDown ir.Duration) {
 	now, wasWorking := s.block.Time, record.Condition == conditionWorking
 	if wasWorking {
 		if now.Sub(record.HoldUntil) > maxHoldDown {
@@ -144,7 +145,8 @@ func (s *Scheduler) failPath(stream *Stream, record *pathRecord, next condition,
 	if wasWorking || next == conditionDegraded {
 		record.HoldUntil = max(record.HoldUntil, now.Add(min(holdDown<<min(record.FailureCount-1, 16), maxHoldDown)))
 	}
-	if stream.setCondition(record, next); !wasWorking || record.Path[0].IsSettlement() {
+	stream.setCondition(record, next)
+	if !wasWorking || record.Path[0].IsSettlement() || s.hasReportedFault(record.Path, sentAt) {
 		return
 	}
 	s.state.Version++

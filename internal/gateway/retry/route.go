@@ -7,9 +7,12 @@ import (
 )
 
 const (
-	// nearFloorMargin is how much slower than the preferred path a path may be to replace it at once. Detecting a fault
-	// takes about as long.
+	// nearFloorMargin is how much slower than a preferred path that has failed a path may be to replace it at once.
+	// Detecting the failure takes about as long.
 	nearFloorMargin = 4 * ir.Second
+	// A path that is only suspected or slow is replaced by one that adds at most its delay, or else equalFloorMargin,
+	// or one part in equalFloorDivisor of its floor.
+	equalFloorMargin, equalFloorDivisor = 250, 100
 	// routeLifetime bounds the age of a route while the preferred path has a fault, because recent answers count.
 	routeLifetime = 5 * ir.Second
 )
@@ -95,6 +98,16 @@ func isFaultless(penalty int) bool { return penalty>>penaltyFailureShift == 0 }
 // getMaxFloor returns a floor above which a path is too slow for every message of the group.
 func (group *Group) getMaxFloor() ir.Duration { return 1 << group.TimeoutClass }
 
+// getNearFloor returns the highest floor of a path that may replace preferred at once.
+func (s *Scheduler) getNearFloor(stream *Stream, preferred routing.Route) ir.Duration {
+	links, record := s.summarizeLinks(preferred.Path), stream.findPath(preferred.Path)
+	margin := max(equalFloorMargin, preferred.Floor/equalFloorDivisor, links.delay)
+	if links.stoppedAt != 0 || record != nil && record.Condition != conditionWorking {
+		margin = max(margin, nearFloorMargin)
+	}
+	return preferred.Floor + margin
+}
+
 // selectRoute sets Route to the best of the paths that are about as fast as the preferred one. If that is down, it
 // takes the Detour once the outage has lasted as long as the detour adds, which at most doubles the least delay.
 func (s *Scheduler) selectRoute(stream *Stream, group *Group) {
@@ -104,7 +117,7 @@ func (s *Scheduler) selectRoute(stream *Stream, group *Group) {
 		return
 	}
 	group.RouteExpiresAt = s.block.Time.Add(routeLifetime)
-	nearFloor := group.Preferred.Floor + max(nearFloorMargin, s.summarizeLinks(group.Preferred.Path).delay)
+	nearFloor := s.getNearFloor(stream, group.Preferred)
 	if group.Route.Floor <= nearFloor && isFaultless(s.getPenalty(stream, group.Route.Path)) {
 		return
 	}
