@@ -1,5 +1,5 @@
 #!/bin/sh
-# Checks outcome.pml and binding.pml with Spin, and requires a counterexample from each unsafe variant.
+# Checks outcome.pml, routing.pml and binding.pml with Spin, and requires a counterexample from each unsafe variant.
 set -eu
 model=$(cd "$(dirname "$0")" && pwd)/outcome.pml
 work_directory=$(mktemp -d)
@@ -23,6 +23,12 @@ check_property DESTINATION_DECIDES safety 0
 check_property DESTINATION_DECIDES authority 0
 check_property DESTINATION_DECIDES liveness 0
 check_property SOURCE_FAILS safety 1
+
+model=$(dirname "$model")/routing.pml
+check_property ALL_RULES liveness 0
+for variant in REPORTS_STOP_TIMEOUT REPORTS_OUTRANK_ANSWERS NO_PROBES; do
+	check_property "$variant" liveness 1
+done
 
 model=$(dirname "$model")/binding.pml
 check_property ALL_RULES safety 0

@@ -333,3 +333,12 @@ func TestSuspectedLinkMovesNoOtherStreamToASlowerPath(t *testing.T) {
 	expectEqual(t, "the hub of the failed stream", f.getFirstHub(newSend(gamma)), "bypass")
 	expectEqual(t, "the hub of another stream", f.getFirstHub(newSend(beta)), "hub")
 }
+
+func TestShortTimeoutsLeaveAHubThatFallsBehind(t *testing.T) {
+	f, send := newTwinHubFixture(t), newTimedSend("", 10*ir.Second)
+	f.runLoad(3*ir.Second, 1, send)
+	for link := f.GetLink("hub", "beta"); link.Delay < 20*ir.Second; link.Delay += 90 { // a tenth of the needed speed
+		f.runLoad(100, 1, send)
+	}
+	expectEqual(t, "the failure count", f.Finish(ir.Minute).Failed, 0)
+}

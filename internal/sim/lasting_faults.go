@@ -43,7 +43,13 @@ func (s *simulation) startLastingFaults() (undo func()) {
 			}
 		}
 	}
+	stopFalseReports := func() {}
+	if s.plan.window != realWindow && s.drawChance(25) {
+		s.count("fault/lasting_false_link_reports")
+		stopFalseReports = s.startFalseReports()
+	}
 	return func() {
+		stopFalseReports()
 		s.World.Heal()
 		s.adversary.areAlternatesHalted = false
 		for _, name := range stopped {

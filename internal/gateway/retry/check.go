@@ -86,14 +86,15 @@ func (s *Scheduler) checkTimeout(stream *Stream, group *Group, f *flight) (wake 
 		return s.getNextCheck(f)
 	}
 	silentAt := record.AnsweredAt.Add(streamrules.GetAcknowledgementInterval(s.block.Registry, path) + OverdueSlack)
-	if lateAt := sentAt.Add(timeout + maxCongestionDelay); now < min(silentAt, lateAt) {
+	congestionDelay := min(maxCongestionDelay, group.Expiry.MinTimeout/8)
+	if lateAt := sentAt.Add(timeout + congestionDelay); now < min(silentAt, lateAt) {
 		return min(silentAt, lateAt)
 	}
 	group.OverdueSince, wake = cmp.Or(group.OverdueSince, now), ir.Never
 	switch {
 	case now < silentAt:
 		s.failPath(stream, record, sentAt, conditionDegraded, minHoldDown)
-		overdueEnd, wake = overdueEnd.Add(-maxCongestionDelay), silentAt
+		overdueEnd, wake = overdueEnd.Add(-congestionDelay), silentAt
 	case s.summarizeLinks(path).stoppedAt == 0: // A report explains the silence, and its withdrawal ends it.
 		s.failPath(stream, record, sentAt, conditionDown, minHoldDown)
 	}

@@ -1,0 +1,43 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// falseReportInterval is the longest time between two false reports of one link.
+const falseReportInterval = time.Second
+
+// injectFalseReports makes an end of one link lie about it for a while.
+func (s *simulation) injectFalseReports() bool {
+	s.World.After(s.drawFaultDuration(), s.startFalseReports())
+	return true
+}
+
+// startFalseReports logs random reports of one link on every ledger, until the returned function is called.
+// The leaders' monitors withdraw each false fault, so the link also flaps.
+func (s *simulation) startFalseReports() (stop func()) {
+	profile := drawElement(s, s.Registry.GetOutbound(s.drawLedger().id)...)
+	s.logger.Info("reports of a link are false", "link", profile.ID)
+	isStopped := false
+	var logReport func()
+	logReport = func() {
+		if isStopped {
+			return
+		}
+		report := ir.LinkReport{
+			Link: profile.ID, Reporter: drawElement(s, profile.From.ID, profile.To.ID),
+			Fault:     drawElement(s, 0, ir.LinkUnreachable, ir.LinkStalled, ir.LinkSlow),
+			HeldSince: drawElement[ir.Time](s, 0, ir.MaxTime), Delay: drawElement(s, 0, ir.Second, ir.Hour),
+		}
+		for _, l := range s.ledgers {
+			if leader := s.GetLeader(l.id); leader != "" {
+				s.World.Post(leader, func() { s.GetReplica(leader).Include(report.Encode()) })
+			}
+		}
+		s.World.After(s.drawDuration(falseReportInterval), logReport)
+	}
+	logReport()
+	return func() { isStopped = true }
+}
