@@ -208,3 +208,31 @@ func TestDeferredCallbacksDoNotDelayThoseOfOtherClients(t *testing.T) {
 	f.Run(5 * ir.Second)
 	expectEqual(t, "the count of deferred callbacks", f.getScriptState(f.alpha).DeferredCallbackCount, 0)
 }
+
+func TestLostCancellationOfAStoredMessageIsRepeated(t *testing.T) {
+	f := newFixture(t)
+	f.alpha.Send(1, newScriptSend("c", "await:room"))
+	id, isLost := f.alpha.Send(1, newOrderedSend("c"))[0], false
+	f.GetLink("hub", "beta").Filter = func(packet *ir.Packet) bool {
+		isDropped := !isLost && packet.Attempt.Kind == ir.KindCancel
+		isLost = isLost || isDropped
+		return !isDropped
+	}
+	f.alpha.Execute(&ir.Cancel{ID: id})
+	f.Run(20 * ir.Second)
+	expectEqual(t, "whether the first cancel attempt was lost", isLost, true)
+	f.expectVerdict(ir.VerdictCancelled, id)
+}
+
+func TestLostAcknowledgementOfStoredMessagesIsRepeated(t *testing.T) {
+	f := newFixture(t)
+	ids := f.alpha.Send(200, newScriptSend("c", "await:room"))
+	f.Run(5 * ir.Second)
+	link := f.GetLink("hub", "alpha")
+	link.Filter = func(*ir.Packet) bool { return false }
+	f.callScript(f.beta, "set:room")
+	f.Run(3 * ir.Second)
+	link.Filter = nil
+	f.Settle(20 * ir.Second)
+	f.expectVerdict(ir.VerdictExecuted, ids...)
+}

@@ -73,7 +73,7 @@ func (group *Group) openFlight(state flightState, attempt inspect.AttemptStatus)
 	for _, f := range group.Flights {
 		if f.State == state && f.Attempt.Path == attempt.Path &&
 			(f.Attempt.Number == attempt.Number || !state.isInTransit() && !f.isFirst() && attempt.Number > 1) {
-			if f.Next = 0; attempt.Number > f.Attempt.Number {
+			if attempt.Number > f.Attempt.Number {
 				f.Attempt = attempt
 			}
 			return f
@@ -84,10 +84,10 @@ func (group *Group) openFlight(state flightState, attempt inspect.AttemptStatus)
 	return f
 }
 
-// openSuccessor returns the flight for the messages of f that move to state.
-func (group *Group) openSuccessor(f *flight, state flightState) *flight {
+// openSuccessor returns the flight for the messages of f that move to state, of which first is the lowest.
+func (group *Group) openSuccessor(f *flight, state flightState, first uint64) *flight {
 	successor := group.openFlight(state, f.Attempt)
-	successor.StartedAt, f.IsOpen = f.StartedAt, false
+	successor.StartedAt, successor.Next, f.IsOpen = f.StartedAt, min(successor.Next, first), false
 	return successor
 }
 
@@ -105,7 +105,7 @@ func (group *Group) dropIfEmpty(f *flight) {
 // moveMessage moves sequence from f to state.
 func (group *Group) moveMessage(f *flight, sequence uint64, state flightState) {
 	if f.State != state {
-		group.openSuccessor(f, state).Sequences.Add(sequence)
+		group.openSuccessor(f, state, sequence).Sequences.Add(sequence)
 		group.removeFromFlight(f, sequence)
 	}
 }
@@ -123,7 +123,7 @@ func (s *Scheduler) moveByTime(stream *Stream, group *Group, f *flight, from, en
 	s.block.Work.AddWork(block.KeyWork + int(moved.GetCardinality()/8))
 	moved.RemoveRange(s.findFirstSentAt(stream, f, end), last+1)
 	if moved.RemoveRange(0, first); !moved.IsEmpty() {
-		group.openSuccessor(f, state).Sequences.Or(moved)
+		group.openSuccessor(f, state, moved.Minimum()).Sequences.Or(moved)
 		f.Sequences.AndNot(moved)
 		group.dropIfEmpty(f)
 	}

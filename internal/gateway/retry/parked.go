@@ -69,7 +69,7 @@ func (s *Scheduler) ApplyNotice(stream *Stream, group *Group, message *backlog.M
 	if stream.recordArrival(f, message, answer); notice == NoticeDeferred {
 		group.Deferred.Add(message.Sequence)
 	}
-	// A notice of an earlier attempt must not stop the timeout of a later one, which may be a cancellation.
+	// A notice of an earlier attempt must not stop the timeout of a later one.
 	if f.Attempt.Number <= answer.Number || !f.State.isInTransit() && notice == NoticeDropped {
 		group.moveMessage(f, message.Sequence, notice.getState())
 	}

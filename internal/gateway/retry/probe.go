@@ -59,7 +59,7 @@ func (s *Scheduler) getProbeTime(group *Group) ir.Time {
 
 // isWaitingForAnswer reports whether only an answer over the path of f, a flight of the group, lets it continue.
 func isWaitingForAnswer(f *flight) bool {
-	return f.State == stateOverdue && !f.HasBetterRoute
+	return (f.State == stateHeld || f.State == stateOverdue) && !f.HasBetterRoute
 }
 
 // scheduleProbes sets ProbeAt at the end of a check.

@@ -81,7 +81,8 @@ func (s retryScheduler) finishAnswer(stream *outStream, answer retry.Answer) {
 
 func (retryScheduler) applyDropRange(*outStream, ir.OutcomeRange, ir.Path) bool { return false }
 
-// applyNotice loads no message for a notice that a hub repeats.
+// applyNotice loads no message for a notice that a hub repeats. A cancelled message keeps its timeout, because its
+// cancel attempt waits for nothing.
 func (s retryScheduler) applyNotice(stream *outStream, g group, sequence uint64, result []byte, acknowledgement *ir.Packet) *ir.Error {
 	notice := retry.NoticeDeferred
 	switch {
@@ -91,7 +92,8 @@ func (s retryScheduler) applyNotice(stream *outStream, g group, sequence uint64,
 		notice = retry.NoticeStored
 	}
 	s.block.Work.AddWork(block.StepWork * (1 + len(g.current.Flights)))
-	if err := s.block.Batch.CheckPolicy(acknowledgement, &g.Policy); err != nil || !g.current.IsNoticeNew(sequence, notice) {
+	err := s.block.Batch.CheckPolicy(acknowledgement, &g.Policy)
+	if err != nil || !g.current.IsNoticeNew(sequence, notice) || stream.Cancelled.Contains(sequence) {
 		return err
 	}
 	message := stream.LoadMessage(sequence)
