@@ -182,26 +182,43 @@ func (s *failureScan) rebuildMessage(header *ir.Header, payload []byte) *Message
 func (s *failureScan) confirmAtSource(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(confirmationConcurrency)
-	for index, failure := range s.failures {
+	batchLength := 1
+	if s.client.Registry().GetLedgerByName(s.filter.Source).HasRulesV4() { // Every replica then has GetSettlements.
+		batchLength = maxReadBatchLength
+	}
+	for batch := range slices.Chunk(s.failures, batchLength) {
 		group.Go(func() error {
-			request := &hopgatev1.GetSourceStatusRequest{Id: failure.ID}
-			response, err := read(ctx, s.client, failure.id.Source, service.GetSourceStatus, request)
-			if err != nil && ir.GetCode(err) != ir.CodeUnknownMessage {
-				return err
+			settlements, err := s.readSettlements(ctx, batch)
+			for index, source := range settlements {
+				// A source that has pruned the digest compared it when it settled.
+				isSettledAlike := source.Digest == "" && source.Verdict == batch[index].Verdict && !source.Resolved
+				if source.Digest != batch[index].Digest && !isSettledAlike {
+					batch[index].Status = nil
+				}
 			}
-			// A source that has pruned the digest compared it when it settled.
-			source := response.GetStatus()
-			isSettledAlike := source.GetDigest() == "" && source.GetVerdict() == failure.Verdict &&
-				!source.GetResolved()
-			if source.GetDigest() != failure.Digest && !isSettledAlike {
-				s.failures[index].Status = nil
-			}
-			return nil
+			return err
 		})
 	}
 	err := group.Wait()
 	s.failures = slices.DeleteFunc(s.failures, func(failure FailedMessage) bool { return failure.Status == nil })
 	return err
+}
+
+func (s *failureScan) readSettlements(ctx context.Context, failures []FailedMessage) ([]*hopgatev1.Settlement, error) {
+	if len(failures) > 1 {
+		queries := make([]messageQuery, len(failures))
+		for index, failure := range failures {
+			queries[index] = messageQuery{id: failure.id, text: failure.ID}
+		}
+		return s.client.readSettlements(ctx, queries)
+	}
+	request := &hopgatev1.GetSourceStatusRequest{Id: failures[0].ID}
+	response, err := read(ctx, s.client, failures[0].id.Source, service.GetSourceStatus, request)
+	if err != nil && ir.GetCode(err) != ir.CodeUnknownMessage {
+		return nil, err
+	}
+	source := response.GetStatus()
+	return []*hopgatev1.Settlement{{Digest: source.GetDigest(), Verdict: source.GetVerdict(), Resolved: source.GetResolved()}}, nil
 }
 
 // addSettledFailures adds the failures that only the source records: ID conflicts, resolutions, and decisions that

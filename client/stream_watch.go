@@ -33,9 +33,10 @@ type streamWatches struct {
 // streamWatch follows the sequences that have a verdict at either end of a stream, and wakes their waiters. A report
 // is only a hint for when to read: no outcome comes from it.
 type streamWatch struct {
-	client    *Client
-	readSlots chan struct{}
-	decisions *decisionReader
+	client      *Client
+	readSlots   chan struct{}
+	decisions   batchReader[hopgatev1.GetDestinationStatusResponse]
+	settlements batchReader[hopgatev1.Settlement]
 
 	source, destination sequenceView
 	waiters             map[uint64][]*sequenceWaiter
@@ -83,7 +84,10 @@ func (c *Client) startWatch(stream ir.Stream) *streamWatch {
 	ctx, cancel := context.WithCancel(c.lifetime)
 	watch := &streamWatch{
 		client: c, readSlots: make(chan struct{}, maxConcurrentWaitReads), waiters: map[uint64][]*sequenceWaiter{},
-		decisions: &decisionReader{client: c, destination: stream.Destination},
+	}
+	watch.decisions.readBatch = c.readDecisions
+	watch.settlements.readBatch = func(queries []messageQuery) ([]*hopgatev1.Settlement, error) {
+		return c.readSettlements(c.lifetime, queries)
 	}
 	watch.idleTimer = time.AfterFunc(watchIdleTimeout, func() {
 		c.watches.mutex.Lock()

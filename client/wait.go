@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -86,9 +87,9 @@ func (w *outcomeWait) selectDelay(waiter *sequenceWaiter, pollInterval time.Dura
 // readWatchedOutcome is readOutcome within the limits of the waits of a stream.
 func (w *outcomeWait) readWatchedOutcome(ctx context.Context, waiter *sequenceWaiter) (*Status, error) {
 	watch := waiter.watch
-	if _, hasVerdict := waiter.getState(); hasVerdict && w.query.digest != "" && w.client.watches.waitCount.Load() > maxUnbatchedWaits {
-		if decision := watch.decisions.readDecision(ctx, w.query); w.query.hasDecided(decision) && !decision.Released {
-			return w.client.finishStatus(w.query, convertDecision(w.query.text, decision)), nil
+	if _, hasVerdict := waiter.getState(); hasVerdict && w.client.watches.waitCount.Load() > maxUnbatchedWaits {
+		if status := w.readBatchedOutcome(ctx, watch); status != nil {
+			return status, nil
 		}
 	}
 	select {
@@ -99,6 +100,25 @@ func (w *outcomeWait) readWatchedOutcome(ctx context.Context, waiter *sequenceWa
 	status, err := w.client.composeStatus(ctx, w.query, w.onPending != nil)
 	<-watch.readSlots
 	return w.selectOutcome(status, err)
+}
+
+// readBatchedOutcome returns the status of composeStatus if that is the destination's decision alone, and else nil.
+func (w *outcomeWait) readBatchedOutcome(ctx context.Context, watch *streamWatch) *Status {
+	query, decision := w.query, watch.decisions.readMessage(ctx, w.query)
+	if decision.GetDigest() != "" && (query.digest == "" || decision.Released) {
+		settlement := watch.settlements.readMessage(ctx, query)
+		isSettledAlike := settlement.GetVerdict() == decision.Verdict && !settlement.GetResolved()
+		query.digest = cmp.Or(query.digest, settlement.GetDigest())
+		if isSettledAlike {
+			query.digest = cmp.Or(query.digest, decision.Digest) // The source matched it before it pruned its own.
+		} else if decision.Released {
+			return nil
+		}
+	}
+	if !query.hasDecided(decision) {
+		return nil
+	}
+	return w.client.finishStatus(query, convertDecision(query.text, decision))
 }
 
 // readOutcome returns nil, nil if the wait continues.

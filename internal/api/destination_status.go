@@ -10,7 +10,7 @@ import (
 	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
 )
 
-// maxStatusCount bounds the requests of one GetDestinationStatuses.
+// maxStatusCount bounds the requests of one GetDestinationStatuses, and the IDs of one GetSettlements.
 const maxStatusCount = 256
 
 // readDestinationStatus answers request. first is as in findDecisionFrom.

@@ -62,6 +62,7 @@ var procedures = map[string]procedure{
 	rpc.LedgerServiceGetKeyResultProcedure:           {role: registry.ClientReader},
 	rpc.LedgerServiceGetLogBoundsProcedure:           {role: registry.ClientReader},
 	rpc.LedgerServiceGetProofProcedure:               {role: registry.ClientReader},
+	rpc.LedgerServiceGetSettlementsProcedure:         {role: registry.ClientReader},
 	rpc.LedgerServiceGetSourceStatusProcedure:        {role: registry.ClientReader},
 	rpc.LedgerServiceListArrivalsProcedure:           {role: registry.ClientReader},
 	rpc.LedgerServiceListOutcomesProcedure:           {role: registry.ClientReader},

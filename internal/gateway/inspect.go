@@ -93,6 +93,11 @@ func (g *Gateway) GetFenceTerm() registry.Term {
 	return g.revisions.GetFenceTerm()
 }
 
+// GetSettlement implements inspect.Gateway.
+func (g *Gateway) GetSettlement(id ir.MessageID) inspect.Settlement {
+	return g.source.GetSettlement(id)
+}
+
 // GetKeyResults implements inspect.Gateway.
 func (g *Gateway) GetKeyResults(sender, key string) ([]ir.OperationResult, *ir.Error) {
 	return g.producers.GetKeyResults(sender, key)

@@ -19,6 +19,8 @@ type Gateway interface {
 	CheckRollback() *ir.Error
 	// GetSourceStatus returns what the source knows of a message, or CodeUnknownMessage.
 	GetSourceStatus(id ir.MessageID) (SourceStatus, *ir.Error)
+	// GetSettlement is a part of GetSourceStatus that needs no payload. It is zero for an unknown message.
+	GetSettlement(id ir.MessageID) Settlement
 	// GetKeyResults returns the stored results of the write of sender with the idempotency key.
 	GetKeyResults(sender, key string) ([]ir.OperationResult, *ir.Error)
 	// GetSequences returns the sequences of stream that have a verdict at this ledger, which is one of its ends. It

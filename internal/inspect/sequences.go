@@ -1,6 +1,17 @@
 package inspect
 
-import "github.com/RoaringBitmap/roaring/v2/roaring64"
+import (
+	"github.com/RoaringBitmap/roaring/v2/roaring64"
+
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// Settlement has these fields of SourceStatus.
+type Settlement struct {
+	Digest     ir.Hash
+	Verdict    ir.Verdict
+	IsResolved bool
+}
 
 // Sequences is the sequences of a stream that have a verdict at one of its ends.
 type Sequences struct {

@@ -2,6 +2,7 @@ package source
 
 import (
 	"github.com/fallowmere/hopgate/internal/gateway/seqset"
+	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/outcomelog"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -23,4 +24,14 @@ func (s *Source) GetSettled(id ir.Stream) (verdicts *seqset.VerdictSet, next uin
 		return &stream.Settled, stream.GetNextSequence()
 	}
 	return &seqset.VerdictSet{}, 1
+}
+
+// GetSettlement implements the method of inspect.Gateway.
+func (s *Source) GetSettlement(id ir.MessageID) inspect.Settlement {
+	stream, err := s.findOutStream(id)
+	if err != nil {
+		return inspect.Settlement{}
+	}
+	digest, _ := s.findSentDigest(stream, id.Sequence)
+	return inspect.Settlement{Digest: digest, Verdict: stream.Settled.Get(id.Sequence), IsResolved: stream.Resolved.Contains(id.Sequence)}
 }

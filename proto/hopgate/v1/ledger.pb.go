@@ -421,6 +421,157 @@ func (x *GetSourceStatusResponse) GetStatus() *SourceStatus {
 	return nil
 }
 
+type GetSettlementsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 256.
+	Ids           []string `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetSettlementsRequest) Reset() {
+	*x = GetSettlementsRequest{}
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSettlementsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSettlementsRequest) ProtoMessage() {}
+
+func (x *GetSettlementsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSettlementsRequest.ProtoReflect.Descriptor instead.
+func (*GetSettlementsRequest) Descriptor() ([]byte, []int) {
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *GetSettlementsRequest) GetIds() []string {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+// Settlement has these fields of SourceStatus. All are empty for a message that the source has not saved.
+type Settlement struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Digest        string                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	Verdict       string                 `protobuf:"bytes,2,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	Resolved      bool                   `protobuf:"varint,3,opt,name=resolved,proto3" json:"resolved,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Settlement) Reset() {
+	*x = Settlement{}
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Settlement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Settlement) ProtoMessage() {}
+
+func (x *Settlement) ProtoReflect() protoreflect.Message {
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
+func (*Settlement) Descriptor() ([]byte, []int) {
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Settlement) GetDigest() string {
+	if x != nil {
+		return x.Digest
+	}
+	return ""
+}
+
+func (x *Settlement) GetVerdict() string {
+	if x != nil {
+		return x.Verdict
+	}
+	return ""
+}
+
+func (x *Settlement) GetResolved() bool {
+	if x != nil {
+		return x.Resolved
+	}
+	return false
+}
+
+type GetSettlementsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One per ID, in order.
+	Settlements   []*Settlement `protobuf:"bytes,1,rep,name=settlements,proto3" json:"settlements,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetSettlementsResponse) Reset() {
+	*x = GetSettlementsResponse{}
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSettlementsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSettlementsResponse) ProtoMessage() {}
+
+func (x *GetSettlementsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSettlementsResponse.ProtoReflect.Descriptor instead.
+func (*GetSettlementsResponse) Descriptor() ([]byte, []int) {
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *GetSettlementsResponse) GetSettlements() []*Settlement {
+	if x != nil {
+		return x.Settlements
+	}
+	return nil
+}
+
 type GetDestinationStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -433,7 +584,7 @@ type GetDestinationStatusRequest struct {
 
 func (x *GetDestinationStatusRequest) Reset() {
 	*x = GetDestinationStatusRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[6]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -445,7 +596,7 @@ func (x *GetDestinationStatusRequest) String() string {
 func (*GetDestinationStatusRequest) ProtoMessage() {}
 
 func (x *GetDestinationStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[6]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -458,7 +609,7 @@ func (x *GetDestinationStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDestinationStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetDestinationStatusRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetDestinationStatusRequest) GetId() string {
@@ -508,7 +659,7 @@ type GetDestinationStatusResponse struct {
 
 func (x *GetDestinationStatusResponse) Reset() {
 	*x = GetDestinationStatusResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[7]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -520,7 +671,7 @@ func (x *GetDestinationStatusResponse) String() string {
 func (*GetDestinationStatusResponse) ProtoMessage() {}
 
 func (x *GetDestinationStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[7]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -533,7 +684,7 @@ func (x *GetDestinationStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDestinationStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetDestinationStatusResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetDestinationStatusResponse) GetVerdict() string {
@@ -644,7 +795,7 @@ type GetDestinationStatusesRequest struct {
 
 func (x *GetDestinationStatusesRequest) Reset() {
 	*x = GetDestinationStatusesRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[8]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +807,7 @@ func (x *GetDestinationStatusesRequest) String() string {
 func (*GetDestinationStatusesRequest) ProtoMessage() {}
 
 func (x *GetDestinationStatusesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[8]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +820,7 @@ func (x *GetDestinationStatusesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDestinationStatusesRequest.ProtoReflect.Descriptor instead.
 func (*GetDestinationStatusesRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetDestinationStatusesRequest) GetRequests() []*GetDestinationStatusRequest {
@@ -689,7 +840,7 @@ type GetDestinationStatusesResponse struct {
 
 func (x *GetDestinationStatusesResponse) Reset() {
 	*x = GetDestinationStatusesResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[9]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +852,7 @@ func (x *GetDestinationStatusesResponse) String() string {
 func (*GetDestinationStatusesResponse) ProtoMessage() {}
 
 func (x *GetDestinationStatusesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[9]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +865,7 @@ func (x *GetDestinationStatusesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDestinationStatusesResponse.ProtoReflect.Descriptor instead.
 func (*GetDestinationStatusesResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetDestinationStatusesResponse) GetStatuses() []*GetDestinationStatusResponse {
@@ -734,7 +885,7 @@ type FindArrivalRequest struct {
 
 func (x *FindArrivalRequest) Reset() {
 	*x = FindArrivalRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[10]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +897,7 @@ func (x *FindArrivalRequest) String() string {
 func (*FindArrivalRequest) ProtoMessage() {}
 
 func (x *FindArrivalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[10]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +910,7 @@ func (x *FindArrivalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindArrivalRequest.ProtoReflect.Descriptor instead.
 func (*FindArrivalRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FindArrivalRequest) GetLink() uint32 {
@@ -794,7 +945,7 @@ type FindArrivalResponse struct {
 
 func (x *FindArrivalResponse) Reset() {
 	*x = FindArrivalResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[11]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -806,7 +957,7 @@ func (x *FindArrivalResponse) String() string {
 func (*FindArrivalResponse) ProtoMessage() {}
 
 func (x *FindArrivalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[11]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -819,7 +970,7 @@ func (x *FindArrivalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindArrivalResponse.ProtoReflect.Descriptor instead.
 func (*FindArrivalResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FindArrivalResponse) GetAccepted() bool {
@@ -873,7 +1024,7 @@ type ListArrivalsRequest struct {
 
 func (x *ListArrivalsRequest) Reset() {
 	*x = ListArrivalsRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[12]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +1036,7 @@ func (x *ListArrivalsRequest) String() string {
 func (*ListArrivalsRequest) ProtoMessage() {}
 
 func (x *ListArrivalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[12]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +1049,7 @@ func (x *ListArrivalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListArrivalsRequest.ProtoReflect.Descriptor instead.
 func (*ListArrivalsRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListArrivalsRequest) GetLink() uint32 {
@@ -921,7 +1072,7 @@ type Arrival struct {
 
 func (x *Arrival) Reset() {
 	*x = Arrival{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[13]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +1084,7 @@ func (x *Arrival) String() string {
 func (*Arrival) ProtoMessage() {}
 
 func (x *Arrival) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[13]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +1097,7 @@ func (x *Arrival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrival.ProtoReflect.Descriptor instead.
 func (*Arrival) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Arrival) GetSenderHeight() uint64 {
@@ -988,7 +1139,7 @@ type ListArrivalsResponse struct {
 
 func (x *ListArrivalsResponse) Reset() {
 	*x = ListArrivalsResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[14]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1151,7 @@ func (x *ListArrivalsResponse) String() string {
 func (*ListArrivalsResponse) ProtoMessage() {}
 
 func (x *ListArrivalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[14]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1164,7 @@ func (x *ListArrivalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListArrivalsResponse.ProtoReflect.Descriptor instead.
 func (*ListArrivalsResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListArrivalsResponse) GetArrivals() []*Arrival {
@@ -1069,7 +1220,7 @@ type ListUnsettledRequest struct {
 
 func (x *ListUnsettledRequest) Reset() {
 	*x = ListUnsettledRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[15]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1232,7 @@ func (x *ListUnsettledRequest) String() string {
 func (*ListUnsettledRequest) ProtoMessage() {}
 
 func (x *ListUnsettledRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[15]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1245,7 @@ func (x *ListUnsettledRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUnsettledRequest.ProtoReflect.Descriptor instead.
 func (*ListUnsettledRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListUnsettledRequest) GetPageToken() []byte {
@@ -1150,7 +1301,7 @@ type ListUnsettledResponse struct {
 
 func (x *ListUnsettledResponse) Reset() {
 	*x = ListUnsettledResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[16]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1313,7 @@ func (x *ListUnsettledResponse) String() string {
 func (*ListUnsettledResponse) ProtoMessage() {}
 
 func (x *ListUnsettledResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[16]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1326,7 @@ func (x *ListUnsettledResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUnsettledResponse.ProtoReflect.Descriptor instead.
 func (*ListUnsettledResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListUnsettledResponse) GetMessages() []*SourceStatus {
@@ -1203,7 +1354,7 @@ type GetKeyResultRequest struct {
 
 func (x *GetKeyResultRequest) Reset() {
 	*x = GetKeyResultRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[17]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1215,7 +1366,7 @@ func (x *GetKeyResultRequest) String() string {
 func (*GetKeyResultRequest) ProtoMessage() {}
 
 func (x *GetKeyResultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[17]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1228,7 +1379,7 @@ func (x *GetKeyResultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetKeyResultRequest.ProtoReflect.Descriptor instead.
 func (*GetKeyResultRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetKeyResultRequest) GetSender() string {
@@ -1255,7 +1406,7 @@ type GetKeyResultResponse struct {
 
 func (x *GetKeyResultResponse) Reset() {
 	*x = GetKeyResultResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[18]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1418,7 @@ func (x *GetKeyResultResponse) String() string {
 func (*GetKeyResultResponse) ProtoMessage() {}
 
 func (x *GetKeyResultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[18]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1431,7 @@ func (x *GetKeyResultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetKeyResultResponse.ProtoReflect.Descriptor instead.
 func (*GetKeyResultResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetKeyResultResponse) GetResults() []*OperationResult {
@@ -1314,7 +1465,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[19]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1477,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[19]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1490,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Outcome) GetCursor() string {
@@ -1419,7 +1570,7 @@ type ListOutcomesRequest struct {
 
 func (x *ListOutcomesRequest) Reset() {
 	*x = ListOutcomesRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[20]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1582,7 @@ func (x *ListOutcomesRequest) String() string {
 func (*ListOutcomesRequest) ProtoMessage() {}
 
 func (x *ListOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[20]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1595,7 @@ func (x *ListOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*ListOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListOutcomesRequest) GetAfter() string {
@@ -1482,7 +1633,7 @@ type ListOutcomesResponse struct {
 
 func (x *ListOutcomesResponse) Reset() {
 	*x = ListOutcomesResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[21]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1494,7 +1645,7 @@ func (x *ListOutcomesResponse) String() string {
 func (*ListOutcomesResponse) ProtoMessage() {}
 
 func (x *ListOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[21]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1507,7 +1658,7 @@ func (x *ListOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*ListOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListOutcomesResponse) GetOutcomes() []*Outcome {
@@ -1543,7 +1694,7 @@ type FollowOutcomesRequest struct {
 
 func (x *FollowOutcomesRequest) Reset() {
 	*x = FollowOutcomesRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[22]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1706,7 @@ func (x *FollowOutcomesRequest) String() string {
 func (*FollowOutcomesRequest) ProtoMessage() {}
 
 func (x *FollowOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[22]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1719,7 @@ func (x *FollowOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*FollowOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FollowOutcomesRequest) GetAfter() string {
@@ -1603,7 +1754,7 @@ type FollowOutcomesResponse struct {
 
 func (x *FollowOutcomesResponse) Reset() {
 	*x = FollowOutcomesResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[23]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1615,7 +1766,7 @@ func (x *FollowOutcomesResponse) String() string {
 func (*FollowOutcomesResponse) ProtoMessage() {}
 
 func (x *FollowOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[23]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1628,7 +1779,7 @@ func (x *FollowOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*FollowOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FollowOutcomesResponse) GetOutcomes() []*Outcome {
@@ -1657,7 +1808,7 @@ type FollowSequencesRequest struct {
 
 func (x *FollowSequencesRequest) Reset() {
 	*x = FollowSequencesRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[24]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +1820,7 @@ func (x *FollowSequencesRequest) String() string {
 func (*FollowSequencesRequest) ProtoMessage() {}
 
 func (x *FollowSequencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[24]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +1833,7 @@ func (x *FollowSequencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowSequencesRequest.ProtoReflect.Descriptor instead.
 func (*FollowSequencesRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FollowSequencesRequest) GetSource() string {
@@ -1720,7 +1871,7 @@ type FollowSequencesResponse struct {
 
 func (x *FollowSequencesResponse) Reset() {
 	*x = FollowSequencesResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[25]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1732,7 +1883,7 @@ func (x *FollowSequencesResponse) String() string {
 func (*FollowSequencesResponse) ProtoMessage() {}
 
 func (x *FollowSequencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[25]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +1896,7 @@ func (x *FollowSequencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowSequencesResponse.ProtoReflect.Descriptor instead.
 func (*FollowSequencesResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *FollowSequencesResponse) GetWatermark() uint64 {
@@ -1780,7 +1931,7 @@ type GetProofRequest struct {
 
 func (x *GetProofRequest) Reset() {
 	*x = GetProofRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[26]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1943,7 @@ func (x *GetProofRequest) String() string {
 func (*GetProofRequest) ProtoMessage() {}
 
 func (x *GetProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[26]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +1956,7 @@ func (x *GetProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProofRequest.ProtoReflect.Descriptor instead.
 func (*GetProofRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetProofRequest) GetId() string {
@@ -1832,7 +1983,7 @@ type GetProofResponse struct {
 
 func (x *GetProofResponse) Reset() {
 	*x = GetProofResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[27]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1844,7 +1995,7 @@ func (x *GetProofResponse) String() string {
 func (*GetProofResponse) ProtoMessage() {}
 
 func (x *GetProofResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[27]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1857,7 +2008,7 @@ func (x *GetProofResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProofResponse.ProtoReflect.Descriptor instead.
 func (*GetProofResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetProofResponse) GetProof() []byte {
@@ -1877,7 +2028,7 @@ type CertifyHistoryRequest struct {
 
 func (x *CertifyHistoryRequest) Reset() {
 	*x = CertifyHistoryRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[28]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1889,7 +2040,7 @@ func (x *CertifyHistoryRequest) String() string {
 func (*CertifyHistoryRequest) ProtoMessage() {}
 
 func (x *CertifyHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[28]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1902,7 +2053,7 @@ func (x *CertifyHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertifyHistoryRequest.ProtoReflect.Descriptor instead.
 func (*CertifyHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CertifyHistoryRequest) GetIndex() uint64 {
@@ -1924,7 +2075,7 @@ type CertifyHistoryResponse struct {
 
 func (x *CertifyHistoryResponse) Reset() {
 	*x = CertifyHistoryResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[29]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1936,7 +2087,7 @@ func (x *CertifyHistoryResponse) String() string {
 func (*CertifyHistoryResponse) ProtoMessage() {}
 
 func (x *CertifyHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[29]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1949,7 +2100,7 @@ func (x *CertifyHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertifyHistoryResponse.ProtoReflect.Descriptor instead.
 func (*CertifyHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CertifyHistoryResponse) GetCertificate() []byte {
@@ -1977,7 +2128,7 @@ type ListRefusalsRequest struct {
 
 func (x *ListRefusalsRequest) Reset() {
 	*x = ListRefusalsRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[30]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1989,7 +2140,7 @@ func (x *ListRefusalsRequest) String() string {
 func (*ListRefusalsRequest) ProtoMessage() {}
 
 func (x *ListRefusalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[30]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2002,7 +2153,7 @@ func (x *ListRefusalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRefusalsRequest.ProtoReflect.Descriptor instead.
 func (*ListRefusalsRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListRefusalsRequest) GetAfter() uint64 {
@@ -2028,7 +2179,7 @@ type ListRefusalsResponse struct {
 
 func (x *ListRefusalsResponse) Reset() {
 	*x = ListRefusalsResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[31]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2040,7 +2191,7 @@ func (x *ListRefusalsResponse) String() string {
 func (*ListRefusalsResponse) ProtoMessage() {}
 
 func (x *ListRefusalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[31]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2053,7 +2204,7 @@ func (x *ListRefusalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRefusalsResponse.ProtoReflect.Descriptor instead.
 func (*ListRefusalsResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListRefusalsResponse) GetRefusals() []*Refusal {
@@ -2073,7 +2224,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[32]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2085,7 +2236,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[32]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2098,7 +2249,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *QueryRequest) GetApplication() string {
@@ -2124,7 +2275,7 @@ type QueryResponse struct {
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[33]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2136,7 +2287,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[33]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2149,7 +2300,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *QueryResponse) GetResponse() []byte {
@@ -2169,7 +2320,7 @@ type FollowQueryRequest struct {
 
 func (x *FollowQueryRequest) Reset() {
 	*x = FollowQueryRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[34]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2332,7 @@ func (x *FollowQueryRequest) String() string {
 func (*FollowQueryRequest) ProtoMessage() {}
 
 func (x *FollowQueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[34]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2194,7 +2345,7 @@ func (x *FollowQueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowQueryRequest.ProtoReflect.Descriptor instead.
 func (*FollowQueryRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *FollowQueryRequest) GetApplication() string {
@@ -2221,7 +2372,7 @@ type FollowQueryResponse struct {
 
 func (x *FollowQueryResponse) Reset() {
 	*x = FollowQueryResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[35]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2233,7 +2384,7 @@ func (x *FollowQueryResponse) String() string {
 func (*FollowQueryResponse) ProtoMessage() {}
 
 func (x *FollowQueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[35]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2246,7 +2397,7 @@ func (x *FollowQueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowQueryResponse.ProtoReflect.Descriptor instead.
 func (*FollowQueryResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *FollowQueryResponse) GetResponse() []byte {
@@ -2268,7 +2419,7 @@ type ReadInboxRequest struct {
 
 func (x *ReadInboxRequest) Reset() {
 	*x = ReadInboxRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[36]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2280,7 +2431,7 @@ func (x *ReadInboxRequest) String() string {
 func (*ReadInboxRequest) ProtoMessage() {}
 
 func (x *ReadInboxRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[36]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2293,7 +2444,7 @@ func (x *ReadInboxRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadInboxRequest.ProtoReflect.Descriptor instead.
 func (*ReadInboxRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ReadInboxRequest) GetAfter() uint64 {
@@ -2321,7 +2472,7 @@ type ReadInboxResponse struct {
 
 func (x *ReadInboxResponse) Reset() {
 	*x = ReadInboxResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[37]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2333,7 +2484,7 @@ func (x *ReadInboxResponse) String() string {
 func (*ReadInboxResponse) ProtoMessage() {}
 
 func (x *ReadInboxResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[37]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2346,7 +2497,7 @@ func (x *ReadInboxResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadInboxResponse.ProtoReflect.Descriptor instead.
 func (*ReadInboxResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ReadInboxResponse) GetEntries() []*InboxEntry {
@@ -2372,7 +2523,7 @@ type FollowInboxRequest struct {
 
 func (x *FollowInboxRequest) Reset() {
 	*x = FollowInboxRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[38]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2384,7 +2535,7 @@ func (x *FollowInboxRequest) String() string {
 func (*FollowInboxRequest) ProtoMessage() {}
 
 func (x *FollowInboxRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[38]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2397,7 +2548,7 @@ func (x *FollowInboxRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowInboxRequest.ProtoReflect.Descriptor instead.
 func (*FollowInboxRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *FollowInboxRequest) GetAfter() uint64 {
@@ -2417,7 +2568,7 @@ type FollowInboxResponse struct {
 
 func (x *FollowInboxResponse) Reset() {
 	*x = FollowInboxResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[39]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2429,7 +2580,7 @@ func (x *FollowInboxResponse) String() string {
 func (*FollowInboxResponse) ProtoMessage() {}
 
 func (x *FollowInboxResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[39]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2442,7 +2593,7 @@ func (x *FollowInboxResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowInboxResponse.ProtoReflect.Descriptor instead.
 func (*FollowInboxResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *FollowInboxResponse) GetEntries() []*InboxEntry {
@@ -2461,7 +2612,7 @@ type GetLogBoundsRequest struct {
 
 func (x *GetLogBoundsRequest) Reset() {
 	*x = GetLogBoundsRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[40]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2473,7 +2624,7 @@ func (x *GetLogBoundsRequest) String() string {
 func (*GetLogBoundsRequest) ProtoMessage() {}
 
 func (x *GetLogBoundsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[40]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2486,7 +2637,7 @@ func (x *GetLogBoundsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogBoundsRequest.ProtoReflect.Descriptor instead.
 func (*GetLogBoundsRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetLogBoundsRequest) GetLog() Log {
@@ -2510,7 +2661,7 @@ type GetLogBoundsResponse struct {
 
 func (x *GetLogBoundsResponse) Reset() {
 	*x = GetLogBoundsResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[41]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2522,7 +2673,7 @@ func (x *GetLogBoundsResponse) String() string {
 func (*GetLogBoundsResponse) ProtoMessage() {}
 
 func (x *GetLogBoundsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[41]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2535,7 +2686,7 @@ func (x *GetLogBoundsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogBoundsResponse.ProtoReflect.Descriptor instead.
 func (*GetLogBoundsResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetLogBoundsResponse) GetFirst() uint64 {
@@ -2569,7 +2720,7 @@ type FollowLogRequest struct {
 
 func (x *FollowLogRequest) Reset() {
 	*x = FollowLogRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[42]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2581,7 +2732,7 @@ func (x *FollowLogRequest) String() string {
 func (*FollowLogRequest) ProtoMessage() {}
 
 func (x *FollowLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[42]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2594,7 +2745,7 @@ func (x *FollowLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowLogRequest.ProtoReflect.Descriptor instead.
 func (*FollowLogRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *FollowLogRequest) GetLog() Log {
@@ -2625,7 +2776,7 @@ type FollowLogResponse struct {
 
 func (x *FollowLogResponse) Reset() {
 	*x = FollowLogResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[43]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2637,7 +2788,7 @@ func (x *FollowLogResponse) String() string {
 func (*FollowLogResponse) ProtoMessage() {}
 
 func (x *FollowLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[43]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2650,7 +2801,7 @@ func (x *FollowLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowLogResponse.ProtoReflect.Descriptor instead.
 func (*FollowLogResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *FollowLogResponse) GetFirst() uint64 {
@@ -2682,7 +2833,7 @@ type GetOverviewRequest struct {
 
 func (x *GetOverviewRequest) Reset() {
 	*x = GetOverviewRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[44]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2694,7 +2845,7 @@ func (x *GetOverviewRequest) String() string {
 func (*GetOverviewRequest) ProtoMessage() {}
 
 func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[44]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2707,7 +2858,7 @@ func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOverviewRequest.ProtoReflect.Descriptor instead.
 func (*GetOverviewRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 type GetOverviewResponse struct {
@@ -2744,7 +2895,7 @@ type GetOverviewResponse struct {
 
 func (x *GetOverviewResponse) Reset() {
 	*x = GetOverviewResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[45]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2756,7 +2907,7 @@ func (x *GetOverviewResponse) String() string {
 func (*GetOverviewResponse) ProtoMessage() {}
 
 func (x *GetOverviewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[45]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2769,7 +2920,7 @@ func (x *GetOverviewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOverviewResponse.ProtoReflect.Descriptor instead.
 func (*GetOverviewResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetOverviewResponse) GetLedger() string {
@@ -2915,7 +3066,7 @@ type ListChannelsRequest struct {
 
 func (x *ListChannelsRequest) Reset() {
 	*x = ListChannelsRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[46]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2927,7 +3078,7 @@ func (x *ListChannelsRequest) String() string {
 func (*ListChannelsRequest) ProtoMessage() {}
 
 func (x *ListChannelsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[46]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2940,7 +3091,7 @@ func (x *ListChannelsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChannelsRequest.ProtoReflect.Descriptor instead.
 func (*ListChannelsRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListChannelsRequest) GetPageToken() []byte {
@@ -2962,7 +3113,7 @@ type ListChannelsResponse struct {
 
 func (x *ListChannelsResponse) Reset() {
 	*x = ListChannelsResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[47]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2974,7 +3125,7 @@ func (x *ListChannelsResponse) String() string {
 func (*ListChannelsResponse) ProtoMessage() {}
 
 func (x *ListChannelsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[47]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2987,7 +3138,7 @@ func (x *ListChannelsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChannelsResponse.ProtoReflect.Descriptor instead.
 func (*ListChannelsResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListChannelsResponse) GetStalledChannels() []*StalledChannel {
@@ -3024,7 +3175,7 @@ type ArchiveState struct {
 
 func (x *ArchiveState) Reset() {
 	*x = ArchiveState{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[48]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3036,7 +3187,7 @@ func (x *ArchiveState) String() string {
 func (*ArchiveState) ProtoMessage() {}
 
 func (x *ArchiveState) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[48]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3049,7 +3200,7 @@ func (x *ArchiveState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveState.ProtoReflect.Descriptor instead.
 func (*ArchiveState) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ArchiveState) GetOldestTime() *timestamppb.Timestamp {
@@ -3091,7 +3242,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[49]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3103,7 +3254,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[49]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3116,7 +3267,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Restore) GetIncarnation() uint32 {
@@ -3175,7 +3326,7 @@ type SequenceRange struct {
 
 func (x *SequenceRange) Reset() {
 	*x = SequenceRange{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[50]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3187,7 +3338,7 @@ func (x *SequenceRange) String() string {
 func (*SequenceRange) ProtoMessage() {}
 
 func (x *SequenceRange) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[50]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3200,7 +3351,7 @@ func (x *SequenceRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequenceRange.ProtoReflect.Descriptor instead.
 func (*SequenceRange) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *SequenceRange) GetSource() string {
@@ -3247,7 +3398,7 @@ type ListRevisionsRequest struct {
 
 func (x *ListRevisionsRequest) Reset() {
 	*x = ListRevisionsRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[51]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3259,7 +3410,7 @@ func (x *ListRevisionsRequest) String() string {
 func (*ListRevisionsRequest) ProtoMessage() {}
 
 func (x *ListRevisionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[51]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3272,7 +3423,7 @@ func (x *ListRevisionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevisionsRequest.ProtoReflect.Descriptor instead.
 func (*ListRevisionsRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ListRevisionsRequest) GetAfter() uint64 {
@@ -3302,7 +3453,7 @@ type ListRevisionsResponse struct {
 
 func (x *ListRevisionsResponse) Reset() {
 	*x = ListRevisionsResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[52]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3314,7 +3465,7 @@ func (x *ListRevisionsResponse) String() string {
 func (*ListRevisionsResponse) ProtoMessage() {}
 
 func (x *ListRevisionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[52]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3327,7 +3478,7 @@ func (x *ListRevisionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevisionsResponse.ProtoReflect.Descriptor instead.
 func (*ListRevisionsResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ListRevisionsResponse) GetRevisions() [][]byte {
@@ -3380,7 +3531,7 @@ type GetReplicaStatusRequest struct {
 
 func (x *GetReplicaStatusRequest) Reset() {
 	*x = GetReplicaStatusRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[53]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3392,7 +3543,7 @@ func (x *GetReplicaStatusRequest) String() string {
 func (*GetReplicaStatusRequest) ProtoMessage() {}
 
 func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[53]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3405,7 +3556,7 @@ func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicaStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 type GetReplicaStatusResponse struct {
@@ -3425,7 +3576,7 @@ type GetReplicaStatusResponse struct {
 
 func (x *GetReplicaStatusResponse) Reset() {
 	*x = GetReplicaStatusResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[54]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3437,7 +3588,7 @@ func (x *GetReplicaStatusResponse) String() string {
 func (*GetReplicaStatusResponse) ProtoMessage() {}
 
 func (x *GetReplicaStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[54]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3450,7 +3601,7 @@ func (x *GetReplicaStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicaStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *GetReplicaStatusResponse) GetLeader() string {
@@ -3515,7 +3666,16 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\x16GetSourceStatusRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"K\n" +
 	"\x17GetSourceStatusResponse\x120\n" +
-	"\x06status\x18\x01 \x01(\v2\x18.hopgate.v1.SourceStatusR\x06status\"E\n" +
+	"\x06status\x18\x01 \x01(\v2\x18.hopgate.v1.SourceStatusR\x06status\")\n" +
+	"\x15GetSettlementsRequest\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\tR\x03ids\"Z\n" +
+	"\n" +
+	"Settlement\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\tR\x06digest\x12\x18\n" +
+	"\averdict\x18\x02 \x01(\tR\averdict\x12\x1a\n" +
+	"\bresolved\x18\x03 \x01(\bR\bresolved\"R\n" +
+	"\x16GetSettlementsResponse\x128\n" +
+	"\vsettlements\x18\x01 \x03(\v2\x16.hopgate.v1.SettlementR\vsettlements\"E\n" +
 	"\x1bGetDestinationStatusRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\tR\x06digest\"\x80\x04\n" +
@@ -3736,11 +3896,12 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\x0fLOG_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
 	"LOG_EVENTS\x10\x01\x12\x0f\n" +
-	"\vLOG_HISTORY\x10\x022\xcd\x10\n" +
+	"\vLOG_HISTORY\x10\x022\xa6\x11\n" +
 	"\rLedgerService\x12?\n" +
 	"\x06Submit\x12\x19.hopgate.v1.SubmitRequest\x1a\x1a.hopgate.v1.SubmitResponse\x12U\n" +
 	"\fSubmitStream\x12\x1f.hopgate.v1.SubmitStreamRequest\x1a .hopgate.v1.SubmitStreamResponse(\x010\x01\x12Z\n" +
-	"\x0fGetSourceStatus\x12\".hopgate.v1.GetSourceStatusRequest\x1a#.hopgate.v1.GetSourceStatusResponse\x12i\n" +
+	"\x0fGetSourceStatus\x12\".hopgate.v1.GetSourceStatusRequest\x1a#.hopgate.v1.GetSourceStatusResponse\x12W\n" +
+	"\x0eGetSettlements\x12!.hopgate.v1.GetSettlementsRequest\x1a\".hopgate.v1.GetSettlementsResponse\x12i\n" +
 	"\x14GetDestinationStatus\x12'.hopgate.v1.GetDestinationStatusRequest\x1a(.hopgate.v1.GetDestinationStatusResponse\x12o\n" +
 	"\x16GetDestinationStatuses\x12).hopgate.v1.GetDestinationStatusesRequest\x1a*.hopgate.v1.GetDestinationStatusesResponse\x12N\n" +
 	"\vFindArrival\x12\x1e.hopgate.v1.FindArrivalRequest\x1a\x1f.hopgate.v1.FindArrivalResponse\x12Q\n" +
@@ -3777,7 +3938,7 @@ func file_hopgate_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_hopgate_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_hopgate_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
+var file_hopgate_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_hopgate_v1_ledger_proto_goTypes = []any{
 	(Log)(0),                               // 0: hopgate.v1.Log
 	(*SubmitRequest)(nil),                  // 1: hopgate.v1.SubmitRequest
@@ -3786,175 +3947,181 @@ var file_hopgate_v1_ledger_proto_goTypes = []any{
 	(*SubmitStreamResponse)(nil),           // 4: hopgate.v1.SubmitStreamResponse
 	(*GetSourceStatusRequest)(nil),         // 5: hopgate.v1.GetSourceStatusRequest
 	(*GetSourceStatusResponse)(nil),        // 6: hopgate.v1.GetSourceStatusResponse
-	(*GetDestinationStatusRequest)(nil),    // 7: hopgate.v1.GetDestinationStatusRequest
-	(*GetDestinationStatusResponse)(nil),   // 8: hopgate.v1.GetDestinationStatusResponse
-	(*GetDestinationStatusesRequest)(nil),  // 9: hopgate.v1.GetDestinationStatusesRequest
-	(*GetDestinationStatusesResponse)(nil), // 10: hopgate.v1.GetDestinationStatusesResponse
-	(*FindArrivalRequest)(nil),             // 11: hopgate.v1.FindArrivalRequest
-	(*FindArrivalResponse)(nil),            // 12: hopgate.v1.FindArrivalResponse
-	(*ListArrivalsRequest)(nil),            // 13: hopgate.v1.ListArrivalsRequest
-	(*Arrival)(nil),                        // 14: hopgate.v1.Arrival
-	(*ListArrivalsResponse)(nil),           // 15: hopgate.v1.ListArrivalsResponse
-	(*ListUnsettledRequest)(nil),           // 16: hopgate.v1.ListUnsettledRequest
-	(*ListUnsettledResponse)(nil),          // 17: hopgate.v1.ListUnsettledResponse
-	(*GetKeyResultRequest)(nil),            // 18: hopgate.v1.GetKeyResultRequest
-	(*GetKeyResultResponse)(nil),           // 19: hopgate.v1.GetKeyResultResponse
-	(*Outcome)(nil),                        // 20: hopgate.v1.Outcome
-	(*ListOutcomesRequest)(nil),            // 21: hopgate.v1.ListOutcomesRequest
-	(*ListOutcomesResponse)(nil),           // 22: hopgate.v1.ListOutcomesResponse
-	(*FollowOutcomesRequest)(nil),          // 23: hopgate.v1.FollowOutcomesRequest
-	(*FollowOutcomesResponse)(nil),         // 24: hopgate.v1.FollowOutcomesResponse
-	(*FollowSequencesRequest)(nil),         // 25: hopgate.v1.FollowSequencesRequest
-	(*FollowSequencesResponse)(nil),        // 26: hopgate.v1.FollowSequencesResponse
-	(*GetProofRequest)(nil),                // 27: hopgate.v1.GetProofRequest
-	(*GetProofResponse)(nil),               // 28: hopgate.v1.GetProofResponse
-	(*CertifyHistoryRequest)(nil),          // 29: hopgate.v1.CertifyHistoryRequest
-	(*CertifyHistoryResponse)(nil),         // 30: hopgate.v1.CertifyHistoryResponse
-	(*ListRefusalsRequest)(nil),            // 31: hopgate.v1.ListRefusalsRequest
-	(*ListRefusalsResponse)(nil),           // 32: hopgate.v1.ListRefusalsResponse
-	(*QueryRequest)(nil),                   // 33: hopgate.v1.QueryRequest
-	(*QueryResponse)(nil),                  // 34: hopgate.v1.QueryResponse
-	(*FollowQueryRequest)(nil),             // 35: hopgate.v1.FollowQueryRequest
-	(*FollowQueryResponse)(nil),            // 36: hopgate.v1.FollowQueryResponse
-	(*ReadInboxRequest)(nil),               // 37: hopgate.v1.ReadInboxRequest
-	(*ReadInboxResponse)(nil),              // 38: hopgate.v1.ReadInboxResponse
-	(*FollowInboxRequest)(nil),             // 39: hopgate.v1.FollowInboxRequest
-	(*FollowInboxResponse)(nil),            // 40: hopgate.v1.FollowInboxResponse
-	(*GetLogBoundsRequest)(nil),            // 41: hopgate.v1.GetLogBoundsRequest
-	(*GetLogBoundsResponse)(nil),           // 42: hopgate.v1.GetLogBoundsResponse
-	(*FollowLogRequest)(nil),               // 43: hopgate.v1.FollowLogRequest
-	(*FollowLogResponse)(nil),              // 44: hopgate.v1.FollowLogResponse
-	(*GetOverviewRequest)(nil),             // 45: hopgate.v1.GetOverviewRequest
-	(*GetOverviewResponse)(nil),            // 46: hopgate.v1.GetOverviewResponse
-	(*ListChannelsRequest)(nil),            // 47: hopgate.v1.ListChannelsRequest
-	(*ListChannelsResponse)(nil),           // 48: hopgate.v1.ListChannelsResponse
-	(*ArchiveState)(nil),                   // 49: hopgate.v1.ArchiveState
-	(*Restore)(nil),                        // 50: hopgate.v1.Restore
-	(*SequenceRange)(nil),                  // 51: hopgate.v1.SequenceRange
-	(*ListRevisionsRequest)(nil),           // 52: hopgate.v1.ListRevisionsRequest
-	(*ListRevisionsResponse)(nil),          // 53: hopgate.v1.ListRevisionsResponse
-	(*GetReplicaStatusRequest)(nil),        // 54: hopgate.v1.GetReplicaStatusRequest
-	(*GetReplicaStatusResponse)(nil),       // 55: hopgate.v1.GetReplicaStatusResponse
-	nil,                                    // 56: hopgate.v1.GetOverviewResponse.RefusalsEntry
-	(*OperationResult)(nil),                // 57: hopgate.v1.OperationResult
-	(*Error)(nil),                          // 58: hopgate.v1.Error
-	(*SourceStatus)(nil),                   // 59: hopgate.v1.SourceStatus
-	(*timestamppb.Timestamp)(nil),          // 60: google.protobuf.Timestamp
-	(*Header)(nil),                         // 61: hopgate.v1.Header
-	(*Attempt)(nil),                        // 62: hopgate.v1.Attempt
-	(*Hop)(nil),                            // 63: hopgate.v1.Hop
-	(*Refusal)(nil),                        // 64: hopgate.v1.Refusal
-	(*InboxEntry)(nil),                     // 65: hopgate.v1.InboxEntry
-	(*Totals)(nil),                         // 66: hopgate.v1.Totals
-	(*OutboundLink)(nil),                   // 67: hopgate.v1.OutboundLink
-	(*InboundLink)(nil),                    // 68: hopgate.v1.InboundLink
-	(*Stream)(nil),                         // 69: hopgate.v1.Stream
-	(*StalledChannel)(nil),                 // 70: hopgate.v1.StalledChannel
-	(*ClosedChannel)(nil),                  // 71: hopgate.v1.ClosedChannel
-	(*ApplicationState)(nil),               // 72: hopgate.v1.ApplicationState
-	(*DeferredStream)(nil),                 // 73: hopgate.v1.DeferredStream
-	(*AvoidedLink)(nil),                    // 74: hopgate.v1.AvoidedLink
+	(*GetSettlementsRequest)(nil),          // 7: hopgate.v1.GetSettlementsRequest
+	(*Settlement)(nil),                     // 8: hopgate.v1.Settlement
+	(*GetSettlementsResponse)(nil),         // 9: hopgate.v1.GetSettlementsResponse
+	(*GetDestinationStatusRequest)(nil),    // 10: hopgate.v1.GetDestinationStatusRequest
+	(*GetDestinationStatusResponse)(nil),   // 11: hopgate.v1.GetDestinationStatusResponse
+	(*GetDestinationStatusesRequest)(nil),  // 12: hopgate.v1.GetDestinationStatusesRequest
+	(*GetDestinationStatusesResponse)(nil), // 13: hopgate.v1.GetDestinationStatusesResponse
+	(*FindArrivalRequest)(nil),             // 14: hopgate.v1.FindArrivalRequest
+	(*FindArrivalResponse)(nil),            // 15: hopgate.v1.FindArrivalResponse
+	(*ListArrivalsRequest)(nil),            // 16: hopgate.v1.ListArrivalsRequest
+	(*Arrival)(nil),                        // 17: hopgate.v1.Arrival
+	(*ListArrivalsResponse)(nil),           // 18: hopgate.v1.ListArrivalsResponse
+	(*ListUnsettledRequest)(nil),           // 19: hopgate.v1.ListUnsettledRequest
+	(*ListUnsettledResponse)(nil),          // 20: hopgate.v1.ListUnsettledResponse
+	(*GetKeyResultRequest)(nil),            // 21: hopgate.v1.GetKeyResultRequest
+	(*GetKeyResultResponse)(nil),           // 22: hopgate.v1.GetKeyResultResponse
+	(*Outcome)(nil),                        // 23: hopgate.v1.Outcome
+	(*ListOutcomesRequest)(nil),            // 24: hopgate.v1.ListOutcomesRequest
+	(*ListOutcomesResponse)(nil),           // 25: hopgate.v1.ListOutcomesResponse
+	(*FollowOutcomesRequest)(nil),          // 26: hopgate.v1.FollowOutcomesRequest
+	(*FollowOutcomesResponse)(nil),         // 27: hopgate.v1.FollowOutcomesResponse
+	(*FollowSequencesRequest)(nil),         // 28: hopgate.v1.FollowSequencesRequest
+	(*FollowSequencesResponse)(nil),        // 29: hopgate.v1.FollowSequencesResponse
+	(*GetProofRequest)(nil),                // 30: hopgate.v1.GetProofRequest
+	(*GetProofResponse)(nil),               // 31: hopgate.v1.GetProofResponse
+	(*CertifyHistoryRequest)(nil),          // 32: hopgate.v1.CertifyHistoryRequest
+	(*CertifyHistoryResponse)(nil),         // 33: hopgate.v1.CertifyHistoryResponse
+	(*ListRefusalsRequest)(nil),            // 34: hopgate.v1.ListRefusalsRequest
+	(*ListRefusalsResponse)(nil),           // 35: hopgate.v1.ListRefusalsResponse
+	(*QueryRequest)(nil),                   // 36: hopgate.v1.QueryRequest
+	(*QueryResponse)(nil),                  // 37: hopgate.v1.QueryResponse
+	(*FollowQueryRequest)(nil),             // 38: hopgate.v1.FollowQueryRequest
+	(*FollowQueryResponse)(nil),            // 39: hopgate.v1.FollowQueryResponse
+	(*ReadInboxRequest)(nil),               // 40: hopgate.v1.ReadInboxRequest
+	(*ReadInboxResponse)(nil),              // 41: hopgate.v1.ReadInboxResponse
+	(*FollowInboxRequest)(nil),             // 42: hopgate.v1.FollowInboxRequest
+	(*FollowInboxResponse)(nil),            // 43: hopgate.v1.FollowInboxResponse
+	(*GetLogBoundsRequest)(nil),            // 44: hopgate.v1.GetLogBoundsRequest
+	(*GetLogBoundsResponse)(nil),           // 45: hopgate.v1.GetLogBoundsResponse
+	(*FollowLogRequest)(nil),               // 46: hopgate.v1.FollowLogRequest
+	(*FollowLogResponse)(nil),              // 47: hopgate.v1.FollowLogResponse
+	(*GetOverviewRequest)(nil),             // 48: hopgate.v1.GetOverviewRequest
+	(*GetOverviewResponse)(nil),            // 49: hopgate.v1.GetOverviewResponse
+	(*ListChannelsRequest)(nil),            // 50: hopgate.v1.ListChannelsRequest
+	(*ListChannelsResponse)(nil),           // 51: hopgate.v1.ListChannelsResponse
+	(*ArchiveState)(nil),                   // 52: hopgate.v1.ArchiveState
+	(*Restore)(nil),                        // 53: hopgate.v1.Restore
+	(*SequenceRange)(nil),                  // 54: hopgate.v1.SequenceRange
+	(*ListRevisionsRequest)(nil),           // 55: hopgate.v1.ListRevisionsRequest
+	(*ListRevisionsResponse)(nil),          // 56: hopgate.v1.ListRevisionsResponse
+	(*GetReplicaStatusRequest)(nil),        // 57: hopgate.v1.GetReplicaStatusRequest
+	(*GetReplicaStatusResponse)(nil),       // 58: hopgate.v1.GetReplicaStatusResponse
+	nil,                                    // 59: hopgate.v1.GetOverviewResponse.RefusalsEntry
+	(*OperationResult)(nil),                // 60: hopgate.v1.OperationResult
+	(*Error)(nil),                          // 61: hopgate.v1.Error
+	(*SourceStatus)(nil),                   // 62: hopgate.v1.SourceStatus
+	(*timestamppb.Timestamp)(nil),          // 63: google.protobuf.Timestamp
+	(*Header)(nil),                         // 64: hopgate.v1.Header
+	(*Attempt)(nil),                        // 65: hopgate.v1.Attempt
+	(*Hop)(nil),                            // 66: hopgate.v1.Hop
+	(*Refusal)(nil),                        // 67: hopgate.v1.Refusal
+	(*InboxEntry)(nil),                     // 68: hopgate.v1.InboxEntry
+	(*Totals)(nil),                         // 69: hopgate.v1.Totals
+	(*OutboundLink)(nil),                   // 70: hopgate.v1.OutboundLink
+	(*InboundLink)(nil),                    // 71: hopgate.v1.InboundLink
+	(*Stream)(nil),                         // 72: hopgate.v1.Stream
+	(*StalledChannel)(nil),                 // 73: hopgate.v1.StalledChannel
+	(*ClosedChannel)(nil),                  // 74: hopgate.v1.ClosedChannel
+	(*ApplicationState)(nil),               // 75: hopgate.v1.ApplicationState
+	(*DeferredStream)(nil),                 // 76: hopgate.v1.DeferredStream
+	(*AvoidedLink)(nil),                    // 77: hopgate.v1.AvoidedLink
 }
 var file_hopgate_v1_ledger_proto_depIdxs = []int32{
-	57, // 0: hopgate.v1.SubmitResponse.results:type_name -> hopgate.v1.OperationResult
-	58, // 1: hopgate.v1.SubmitStreamResponse.error:type_name -> hopgate.v1.Error
-	59, // 2: hopgate.v1.GetSourceStatusResponse.status:type_name -> hopgate.v1.SourceStatus
-	60, // 3: hopgate.v1.GetDestinationStatusResponse.time:type_name -> google.protobuf.Timestamp
-	61, // 4: hopgate.v1.GetDestinationStatusResponse.header:type_name -> hopgate.v1.Header
-	62, // 5: hopgate.v1.GetDestinationStatusResponse.attempt:type_name -> hopgate.v1.Attempt
-	63, // 6: hopgate.v1.GetDestinationStatusResponse.hops:type_name -> hopgate.v1.Hop
-	7,  // 7: hopgate.v1.GetDestinationStatusesRequest.requests:type_name -> hopgate.v1.GetDestinationStatusRequest
-	8,  // 8: hopgate.v1.GetDestinationStatusesResponse.statuses:type_name -> hopgate.v1.GetDestinationStatusResponse
-	60, // 9: hopgate.v1.FindArrivalResponse.time:type_name -> google.protobuf.Timestamp
-	60, // 10: hopgate.v1.FindArrivalResponse.window_end:type_name -> google.protobuf.Timestamp
-	64, // 11: hopgate.v1.FindArrivalResponse.refusals:type_name -> hopgate.v1.Refusal
-	60, // 12: hopgate.v1.Arrival.time:type_name -> google.protobuf.Timestamp
-	14, // 13: hopgate.v1.ListArrivalsResponse.arrivals:type_name -> hopgate.v1.Arrival
-	60, // 14: hopgate.v1.ListArrivalsResponse.window_end:type_name -> google.protobuf.Timestamp
-	59, // 15: hopgate.v1.ListUnsettledResponse.messages:type_name -> hopgate.v1.SourceStatus
-	57, // 16: hopgate.v1.GetKeyResultResponse.results:type_name -> hopgate.v1.OperationResult
-	60, // 17: hopgate.v1.Outcome.time:type_name -> google.protobuf.Timestamp
-	20, // 18: hopgate.v1.ListOutcomesResponse.outcomes:type_name -> hopgate.v1.Outcome
-	20, // 19: hopgate.v1.FollowOutcomesResponse.outcomes:type_name -> hopgate.v1.Outcome
-	64, // 20: hopgate.v1.ListRefusalsResponse.refusals:type_name -> hopgate.v1.Refusal
-	65, // 21: hopgate.v1.ReadInboxResponse.entries:type_name -> hopgate.v1.InboxEntry
-	65, // 22: hopgate.v1.FollowInboxResponse.entries:type_name -> hopgate.v1.InboxEntry
-	0,  // 23: hopgate.v1.GetLogBoundsRequest.log:type_name -> hopgate.v1.Log
-	0,  // 24: hopgate.v1.FollowLogRequest.log:type_name -> hopgate.v1.Log
-	60, // 25: hopgate.v1.GetOverviewResponse.time:type_name -> google.protobuf.Timestamp
-	66, // 26: hopgate.v1.GetOverviewResponse.totals:type_name -> hopgate.v1.Totals
-	56, // 27: hopgate.v1.GetOverviewResponse.refusals:type_name -> hopgate.v1.GetOverviewResponse.RefusalsEntry
-	67, // 28: hopgate.v1.GetOverviewResponse.outbound:type_name -> hopgate.v1.OutboundLink
-	68, // 29: hopgate.v1.GetOverviewResponse.inbound:type_name -> hopgate.v1.InboundLink
-	69, // 30: hopgate.v1.GetOverviewResponse.streams:type_name -> hopgate.v1.Stream
-	70, // 31: hopgate.v1.GetOverviewResponse.stalled_channels:type_name -> hopgate.v1.StalledChannel
-	71, // 32: hopgate.v1.GetOverviewResponse.closed_channels:type_name -> hopgate.v1.ClosedChannel
-	72, // 33: hopgate.v1.GetOverviewResponse.applications:type_name -> hopgate.v1.ApplicationState
-	73, // 34: hopgate.v1.GetOverviewResponse.deferred_streams:type_name -> hopgate.v1.DeferredStream
-	58, // 35: hopgate.v1.GetOverviewResponse.rollback:type_name -> hopgate.v1.Error
-	50, // 36: hopgate.v1.GetOverviewResponse.restore:type_name -> hopgate.v1.Restore
-	49, // 37: hopgate.v1.GetOverviewResponse.archive:type_name -> hopgate.v1.ArchiveState
-	74, // 38: hopgate.v1.GetOverviewResponse.avoided_links:type_name -> hopgate.v1.AvoidedLink
-	70, // 39: hopgate.v1.ListChannelsResponse.stalled_channels:type_name -> hopgate.v1.StalledChannel
-	71, // 40: hopgate.v1.ListChannelsResponse.closed_channels:type_name -> hopgate.v1.ClosedChannel
-	60, // 41: hopgate.v1.ArchiveState.oldest_time:type_name -> google.protobuf.Timestamp
-	60, // 42: hopgate.v1.Restore.time:type_name -> google.protobuf.Timestamp
-	51, // 43: hopgate.v1.Restore.unknown_ranges:type_name -> hopgate.v1.SequenceRange
-	1,  // 44: hopgate.v1.LedgerService.Submit:input_type -> hopgate.v1.SubmitRequest
-	3,  // 45: hopgate.v1.LedgerService.SubmitStream:input_type -> hopgate.v1.SubmitStreamRequest
-	5,  // 46: hopgate.v1.LedgerService.GetSourceStatus:input_type -> hopgate.v1.GetSourceStatusRequest
-	7,  // 47: hopgate.v1.LedgerService.GetDestinationStatus:input_type -> hopgate.v1.GetDestinationStatusRequest
-	9,  // 48: hopgate.v1.LedgerService.GetDestinationStatuses:input_type -> hopgate.v1.GetDestinationStatusesRequest
-	11, // 49: hopgate.v1.LedgerService.FindArrival:input_type -> hopgate.v1.FindArrivalRequest
-	13, // 50: hopgate.v1.LedgerService.ListArrivals:input_type -> hopgate.v1.ListArrivalsRequest
-	16, // 51: hopgate.v1.LedgerService.ListUnsettled:input_type -> hopgate.v1.ListUnsettledRequest
-	18, // 52: hopgate.v1.LedgerService.GetKeyResult:input_type -> hopgate.v1.GetKeyResultRequest
-	21, // 53: hopgate.v1.LedgerService.ListOutcomes:input_type -> hopgate.v1.ListOutcomesRequest
-	23, // 54: hopgate.v1.LedgerService.FollowOutcomes:input_type -> hopgate.v1.FollowOutcomesRequest
-	25, // 55: hopgate.v1.LedgerService.FollowSequences:input_type -> hopgate.v1.FollowSequencesRequest
-	27, // 56: hopgate.v1.LedgerService.GetProof:input_type -> hopgate.v1.GetProofRequest
-	29, // 57: hopgate.v1.LedgerService.CertifyHistory:input_type -> hopgate.v1.CertifyHistoryRequest
-	31, // 58: hopgate.v1.LedgerService.ListRefusals:input_type -> hopgate.v1.ListRefusalsRequest
-	33, // 59: hopgate.v1.LedgerService.Query:input_type -> hopgate.v1.QueryRequest
-	35, // 60: hopgate.v1.LedgerService.FollowQuery:input_type -> hopgate.v1.FollowQueryRequest
-	37, // 61: hopgate.v1.LedgerService.ReadInbox:input_type -> hopgate.v1.ReadInboxRequest
-	39, // 62: hopgate.v1.LedgerService.FollowInbox:input_type -> hopgate.v1.FollowInboxRequest
-	41, // 63: hopgate.v1.LedgerService.GetLogBounds:input_type -> hopgate.v1.GetLogBoundsRequest
-	43, // 64: hopgate.v1.LedgerService.FollowLog:input_type -> hopgate.v1.FollowLogRequest
-	45, // 65: hopgate.v1.LedgerService.GetOverview:input_type -> hopgate.v1.GetOverviewRequest
-	47, // 66: hopgate.v1.LedgerService.ListChannels:input_type -> hopgate.v1.ListChannelsRequest
-	52, // 67: hopgate.v1.LedgerService.ListRevisions:input_type -> hopgate.v1.ListRevisionsRequest
-	54, // 68: hopgate.v1.LedgerService.GetReplicaStatus:input_type -> hopgate.v1.GetReplicaStatusRequest
-	2,  // 69: hopgate.v1.LedgerService.Submit:output_type -> hopgate.v1.SubmitResponse
-	4,  // 70: hopgate.v1.LedgerService.SubmitStream:output_type -> hopgate.v1.SubmitStreamResponse
-	6,  // 71: hopgate.v1.LedgerService.GetSourceStatus:output_type -> hopgate.v1.GetSourceStatusResponse
-	8,  // 72: hopgate.v1.LedgerService.GetDestinationStatus:output_type -> hopgate.v1.GetDestinationStatusResponse
-	10, // 73: hopgate.v1.LedgerService.GetDestinationStatuses:output_type -> hopgate.v1.GetDestinationStatusesResponse
-	12, // 74: hopgate.v1.LedgerService.FindArrival:output_type -> hopgate.v1.FindArrivalResponse
-	15, // 75: hopgate.v1.LedgerService.ListArrivals:output_type -> hopgate.v1.ListArrivalsResponse
-	17, // 76: hopgate.v1.LedgerService.ListUnsettled:output_type -> hopgate.v1.ListUnsettledResponse
-	19, // 77: hopgate.v1.LedgerService.GetKeyResult:output_type -> hopgate.v1.GetKeyResultResponse
-	22, // 78: hopgate.v1.LedgerService.ListOutcomes:output_type -> hopgate.v1.ListOutcomesResponse
-	24, // 79: hopgate.v1.LedgerService.FollowOutcomes:output_type -> hopgate.v1.FollowOutcomesResponse
-	26, // 80: hopgate.v1.LedgerService.FollowSequences:output_type -> hopgate.v1.FollowSequencesResponse
-	28, // 81: hopgate.v1.LedgerService.GetProof:output_type -> hopgate.v1.GetProofResponse
-	30, // 82: hopgate.v1.LedgerService.CertifyHistory:output_type -> hopgate.v1.CertifyHistoryResponse
-	32, // 83: hopgate.v1.LedgerService.ListRefusals:output_type -> hopgate.v1.ListRefusalsResponse
-	34, // 84: hopgate.v1.LedgerService.Query:output_type -> hopgate.v1.QueryResponse
-	36, // 85: hopgate.v1.LedgerService.FollowQuery:output_type -> hopgate.v1.FollowQueryResponse
-	38, // 86: hopgate.v1.LedgerService.ReadInbox:output_type -> hopgate.v1.ReadInboxResponse
-	40, // 87: hopgate.v1.LedgerService.FollowInbox:output_type -> hopgate.v1.FollowInboxResponse
-	42, // 88: hopgate.v1.LedgerService.GetLogBounds:output_type -> hopgate.v1.GetLogBoundsResponse
-	44, // 89: hopgate.v1.LedgerService.FollowLog:output_type -> hopgate.v1.FollowLogResponse
-	46, // 90: hopgate.v1.LedgerService.GetOverview:output_type -> hopgate.v1.GetOverviewResponse
-	48, // 91: hopgate.v1.LedgerService.ListChannels:output_type -> hopgate.v1.ListChannelsResponse
-	53, // 92: hopgate.v1.LedgerService.ListRevisions:output_type -> hopgate.v1.ListRevisionsResponse
-	55, // 93: hopgate.v1.LedgerService.GetReplicaStatus:output_type -> hopgate.v1.GetReplicaStatusResponse
-	69, // [69:94] is the sub-list for method output_type
-	44, // [44:69] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	60, // 0: hopgate.v1.SubmitResponse.results:type_name -> hopgate.v1.OperationResult
+	61, // 1: hopgate.v1.SubmitStreamResponse.error:type_name -> hopgate.v1.Error
+	62, // 2: hopgate.v1.GetSourceStatusResponse.status:type_name -> hopgate.v1.SourceStatus
+	8,  // 3: hopgate.v1.GetSettlementsResponse.settlements:type_name -> hopgate.v1.Settlement
+	63, // 4: hopgate.v1.GetDestinationStatusResponse.time:type_name -> google.protobuf.Timestamp
+	64, // 5: hopgate.v1.GetDestinationStatusResponse.header:type_name -> hopgate.v1.Header
+	65, // 6: hopgate.v1.GetDestinationStatusResponse.attempt:type_name -> hopgate.v1.Attempt
+	66, // 7: hopgate.v1.GetDestinationStatusResponse.hops:type_name -> hopgate.v1.Hop
+	10, // 8: hopgate.v1.GetDestinationStatusesRequest.requests:type_name -> hopgate.v1.GetDestinationStatusRequest
+	11, // 9: hopgate.v1.GetDestinationStatusesResponse.statuses:type_name -> hopgate.v1.GetDestinationStatusResponse
+	63, // 10: hopgate.v1.FindArrivalResponse.time:type_name -> google.protobuf.Timestamp
+	63, // 11: hopgate.v1.FindArrivalResponse.window_end:type_name -> google.protobuf.Timestamp
+	67, // 12: hopgate.v1.FindArrivalResponse.refusals:type_name -> hopgate.v1.Refusal
+	63, // 13: hopgate.v1.Arrival.time:type_name -> google.protobuf.Timestamp
+	17, // 14: hopgate.v1.ListArrivalsResponse.arrivals:type_name -> hopgate.v1.Arrival
+	63, // 15: hopgate.v1.ListArrivalsResponse.window_end:type_name -> google.protobuf.Timestamp
+	62, // 16: hopgate.v1.ListUnsettledResponse.messages:type_name -> hopgate.v1.SourceStatus
+	60, // 17: hopgate.v1.GetKeyResultResponse.results:type_name -> hopgate.v1.OperationResult
+	63, // 18: hopgate.v1.Outcome.time:type_name -> google.protobuf.Timestamp
+	23, // 19: hopgate.v1.ListOutcomesResponse.outcomes:type_name -> hopgate.v1.Outcome
+	23, // 20: hopgate.v1.FollowOutcomesResponse.outcomes:type_name -> hopgate.v1.Outcome
+	67, // 21: hopgate.v1.ListRefusalsResponse.refusals:type_name -> hopgate.v1.Refusal
+	68, // 22: hopgate.v1.ReadInboxResponse.entries:type_name -> hopgate.v1.InboxEntry
+	68, // 23: hopgate.v1.FollowInboxResponse.entries:type_name -> hopgate.v1.InboxEntry
+	0,  // 24: hopgate.v1.GetLogBoundsRequest.log:type_name -> hopgate.v1.Log
+	0,  // 25: hopgate.v1.FollowLogRequest.log:type_name -> hopgate.v1.Log
+	63, // 26: hopgate.v1.GetOverviewResponse.time:type_name -> google.protobuf.Timestamp
+	69, // 27: hopgate.v1.GetOverviewResponse.totals:type_name -> hopgate.v1.Totals
+	59, // 28: hopgate.v1.GetOverviewResponse.refusals:type_name -> hopgate.v1.GetOverviewResponse.RefusalsEntry
+	70, // 29: hopgate.v1.GetOverviewResponse.outbound:type_name -> hopgate.v1.OutboundLink
+	71, // 30: hopgate.v1.GetOverviewResponse.inbound:type_name -> hopgate.v1.InboundLink
+	72, // 31: hopgate.v1.GetOverviewResponse.streams:type_name -> hopgate.v1.Stream
+	73, // 32: hopgate.v1.GetOverviewResponse.stalled_channels:type_name -> hopgate.v1.StalledChannel
+	74, // 33: hopgate.v1.GetOverviewResponse.closed_channels:type_name -> hopgate.v1.ClosedChannel
+	75, // 34: hopgate.v1.GetOverviewResponse.applications:type_name -> hopgate.v1.ApplicationState
+	76, // 35: hopgate.v1.GetOverviewResponse.deferred_streams:type_name -> hopgate.v1.DeferredStream
+	61, // 36: hopgate.v1.GetOverviewResponse.rollback:type_name -> hopgate.v1.Error
+	53, // 37: hopgate.v1.GetOverviewResponse.restore:type_name -> hopgate.v1.Restore
+	52, // 38: hopgate.v1.GetOverviewResponse.archive:type_name -> hopgate.v1.ArchiveState
+	77, // 39: hopgate.v1.GetOverviewResponse.avoided_links:type_name -> hopgate.v1.AvoidedLink
+	73, // 40: hopgate.v1.ListChannelsResponse.stalled_channels:type_name -> hopgate.v1.StalledChannel
+	74, // 41: hopgate.v1.ListChannelsResponse.closed_channels:type_name -> hopgate.v1.ClosedChannel
+	63, // 42: hopgate.v1.ArchiveState.oldest_time:type_name -> google.protobuf.Timestamp
+	63, // 43: hopgate.v1.Restore.time:type_name -> google.protobuf.Timestamp
+	54, // 44: hopgate.v1.Restore.unknown_ranges:type_name -> hopgate.v1.SequenceRange
+	1,  // 45: hopgate.v1.LedgerService.Submit:input_type -> hopgate.v1.SubmitRequest
+	3,  // 46: hopgate.v1.LedgerService.SubmitStream:input_type -> hopgate.v1.SubmitStreamRequest
+	5,  // 47: hopgate.v1.LedgerService.GetSourceStatus:input_type -> hopgate.v1.GetSourceStatusRequest
+	7,  // 48: hopgate.v1.LedgerService.GetSettlements:input_type -> hopgate.v1.GetSettlementsRequest
+	10, // 49: hopgate.v1.LedgerService.GetDestinationStatus:input_type -> hopgate.v1.GetDestinationStatusRequest
+	12, // 50: hopgate.v1.LedgerService.GetDestinationStatuses:input_type -> hopgate.v1.GetDestinationStatusesRequest
+	14, // 51: hopgate.v1.LedgerService.FindArrival:input_type -> hopgate.v1.FindArrivalRequest
+	16, // 52: hopgate.v1.LedgerService.ListArrivals:input_type -> hopgate.v1.ListArrivalsRequest
+	19, // 53: hopgate.v1.LedgerService.ListUnsettled:input_type -> hopgate.v1.ListUnsettledRequest
+	21, // 54: hopgate.v1.LedgerService.GetKeyResult:input_type -> hopgate.v1.GetKeyResultRequest
+	24, // 55: hopgate.v1.LedgerService.ListOutcomes:input_type -> hopgate.v1.ListOutcomesRequest
+	26, // 56: hopgate.v1.LedgerService.FollowOutcomes:input_type -> hopgate.v1.FollowOutcomesRequest
+	28, // 57: hopgate.v1.LedgerService.FollowSequences:input_type -> hopgate.v1.FollowSequencesRequest
+	30, // 58: hopgate.v1.LedgerService.GetProof:input_type -> hopgate.v1.GetProofRequest
+	32, // 59: hopgate.v1.LedgerService.CertifyHistory:input_type -> hopgate.v1.CertifyHistoryRequest
+	34, // 60: hopgate.v1.LedgerService.ListRefusals:input_type -> hopgate.v1.ListRefusalsRequest
+	36, // 61: hopgate.v1.LedgerService.Query:input_type -> hopgate.v1.QueryRequest
+	38, // 62: hopgate.v1.LedgerService.FollowQuery:input_type -> hopgate.v1.FollowQueryRequest
+	40, // 63: hopgate.v1.LedgerService.ReadInbox:input_type -> hopgate.v1.ReadInboxRequest
+	42, // 64: hopgate.v1.LedgerService.FollowInbox:input_type -> hopgate.v1.FollowInboxRequest
+	44, // 65: hopgate.v1.LedgerService.GetLogBounds:input_type -> hopgate.v1.GetLogBoundsRequest
+	46, // 66: hopgate.v1.LedgerService.FollowLog:input_type -> hopgate.v1.FollowLogRequest
+	48, // 67: hopgate.v1.LedgerService.GetOverview:input_type -> hopgate.v1.GetOverviewRequest
+	50, // 68: hopgate.v1.LedgerService.ListChannels:input_type -> hopgate.v1.ListChannelsRequest
+	55, // 69: hopgate.v1.LedgerService.ListRevisions:input_type -> hopgate.v1.ListRevisionsRequest
+	57, // 70: hopgate.v1.LedgerService.GetReplicaStatus:input_type -> hopgate.v1.GetReplicaStatusRequest
+	2,  // 71: hopgate.v1.LedgerService.Submit:output_type -> hopgate.v1.SubmitResponse
+	4,  // 72: hopgate.v1.LedgerService.SubmitStream:output_type -> hopgate.v1.SubmitStreamResponse
+	6,  // 73: hopgate.v1.LedgerService.GetSourceStatus:output_type -> hopgate.v1.GetSourceStatusResponse
+	9,  // 74: hopgate.v1.LedgerService.GetSettlements:output_type -> hopgate.v1.GetSettlementsResponse
+	11, // 75: hopgate.v1.LedgerService.GetDestinationStatus:output_type -> hopgate.v1.GetDestinationStatusResponse
+	13, // 76: hopgate.v1.LedgerService.GetDestinationStatuses:output_type -> hopgate.v1.GetDestinationStatusesResponse
+	15, // 77: hopgate.v1.LedgerService.FindArrival:output_type -> hopgate.v1.FindArrivalResponse
+	18, // 78: hopgate.v1.LedgerService.ListArrivals:output_type -> hopgate.v1.ListArrivalsResponse
+	20, // 79: hopgate.v1.LedgerService.ListUnsettled:output_type -> hopgate.v1.ListUnsettledResponse
+	22, // 80: hopgate.v1.LedgerService.GetKeyResult:output_type -> hopgate.v1.GetKeyResultResponse
+	25, // 81: hopgate.v1.LedgerService.ListOutcomes:output_type -> hopgate.v1.ListOutcomesResponse
+	27, // 82: hopgate.v1.LedgerService.FollowOutcomes:output_type -> hopgate.v1.FollowOutcomesResponse
+	29, // 83: hopgate.v1.LedgerService.FollowSequences:output_type -> hopgate.v1.FollowSequencesResponse
+	31, // 84: hopgate.v1.LedgerService.GetProof:output_type -> hopgate.v1.GetProofResponse
+	33, // 85: hopgate.v1.LedgerService.CertifyHistory:output_type -> hopgate.v1.CertifyHistoryResponse
+	35, // 86: hopgate.v1.LedgerService.ListRefusals:output_type -> hopgate.v1.ListRefusalsResponse
+	37, // 87: hopgate.v1.LedgerService.Query:output_type -> hopgate.v1.QueryResponse
+	39, // 88: hopgate.v1.LedgerService.FollowQuery:output_type -> hopgate.v1.FollowQueryResponse
+	41, // 89: hopgate.v1.LedgerService.ReadInbox:output_type -> hopgate.v1.ReadInboxResponse
+	43, // 90: hopgate.v1.LedgerService.FollowInbox:output_type -> hopgate.v1.FollowInboxResponse
+	45, // 91: hopgate.v1.LedgerService.GetLogBounds:output_type -> hopgate.v1.GetLogBoundsResponse
+	47, // 92: hopgate.v1.LedgerService.FollowLog:output_type -> hopgate.v1.FollowLogResponse
+	49, // 93: hopgate.v1.LedgerService.GetOverview:output_type -> hopgate.v1.GetOverviewResponse
+	51, // 94: hopgate.v1.LedgerService.ListChannels:output_type -> hopgate.v1.ListChannelsResponse
+	56, // 95: hopgate.v1.LedgerService.ListRevisions:output_type -> hopgate.v1.ListRevisionsResponse
+	58, // 96: hopgate.v1.LedgerService.GetReplicaStatus:output_type -> hopgate.v1.GetReplicaStatusResponse
+	71, // [71:97] is the sub-list for method output_type
+	45, // [45:71] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_hopgate_v1_ledger_proto_init() }
@@ -3963,14 +4130,14 @@ func file_hopgate_v1_ledger_proto_init() {
 		return
 	}
 	file_hopgate_v1_types_proto_init()
-	file_hopgate_v1_ledger_proto_msgTypes[35].OneofWrappers = []any{}
+	file_hopgate_v1_ledger_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hopgate_v1_ledger_proto_rawDesc), len(file_hopgate_v1_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   56,
+			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -41,6 +41,9 @@ const (
 	// LedgerServiceGetSourceStatusProcedure is the fully-qualified name of the LedgerService's
 	// GetSourceStatus RPC.
 	LedgerServiceGetSourceStatusProcedure = "/hopgate.v1.LedgerService/GetSourceStatus"
+	// LedgerServiceGetSettlementsProcedure is the fully-qualified name of the LedgerService's
+	// GetSettlements RPC.
+	LedgerServiceGetSettlementsProcedure = "/hopgate.v1.LedgerService/GetSettlements"
 	// LedgerServiceGetDestinationStatusProcedure is the fully-qualified name of the LedgerService's
 	// GetDestinationStatus RPC.
 	LedgerServiceGetDestinationStatusProcedure = "/hopgate.v1.LedgerService/GetDestinationStatus"
@@ -114,6 +117,8 @@ type LedgerServiceClient interface {
 	SubmitStream(context.Context) *connect.BidiStreamForClient[v1.SubmitStreamRequest, v1.SubmitStreamResponse]
 	// GetSourceStatus returns what a message's source knows of it.
 	GetSourceStatus(context.Context, *connect.Request[v1.GetSourceStatusRequest]) (*connect.Response[v1.GetSourceStatusResponse], error)
+	// GetSettlements returns the digests and verdicts of GetSourceStatus for several messages.
+	GetSettlements(context.Context, *connect.Request[v1.GetSettlementsRequest]) (*connect.Response[v1.GetSettlementsResponse], error)
 	// GetDestinationStatus returns what a message's destination knows of it.
 	GetDestinationStatus(context.Context, *connect.Request[v1.GetDestinationStatusRequest]) (*connect.Response[v1.GetDestinationStatusResponse], error)
 	// GetDestinationStatuses is GetDestinationStatus for several messages.
@@ -189,6 +194,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+LedgerServiceGetSourceStatusProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("GetSourceStatus")),
+			connect.WithClientOptions(opts...),
+		),
+		getSettlements: connect.NewClient[v1.GetSettlementsRequest, v1.GetSettlementsResponse](
+			httpClient,
+			baseURL+LedgerServiceGetSettlementsProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetSettlements")),
 			connect.WithClientOptions(opts...),
 		),
 		getDestinationStatus: connect.NewClient[v1.GetDestinationStatusRequest, v1.GetDestinationStatusResponse](
@@ -331,6 +342,7 @@ type ledgerServiceClient struct {
 	submit                 *connect.Client[v1.SubmitRequest, v1.SubmitResponse]
 	submitStream           *connect.Client[v1.SubmitStreamRequest, v1.SubmitStreamResponse]
 	getSourceStatus        *connect.Client[v1.GetSourceStatusRequest, v1.GetSourceStatusResponse]
+	getSettlements         *connect.Client[v1.GetSettlementsRequest, v1.GetSettlementsResponse]
 	getDestinationStatus   *connect.Client[v1.GetDestinationStatusRequest, v1.GetDestinationStatusResponse]
 	getDestinationStatuses *connect.Client[v1.GetDestinationStatusesRequest, v1.GetDestinationStatusesResponse]
 	findArrival            *connect.Client[v1.FindArrivalRequest, v1.FindArrivalResponse]
@@ -368,6 +380,11 @@ func (c *ledgerServiceClient) SubmitStream(ctx context.Context) *connect.BidiStr
 // GetSourceStatus calls hopgate.v1.LedgerService.GetSourceStatus.
 func (c *ledgerServiceClient) GetSourceStatus(ctx context.Context, req *connect.Request[v1.GetSourceStatusRequest]) (*connect.Response[v1.GetSourceStatusResponse], error) {
 	return c.getSourceStatus.CallUnary(ctx, req)
+}
+
+// GetSettlements calls hopgate.v1.LedgerService.GetSettlements.
+func (c *ledgerServiceClient) GetSettlements(ctx context.Context, req *connect.Request[v1.GetSettlementsRequest]) (*connect.Response[v1.GetSettlementsResponse], error) {
+	return c.getSettlements.CallUnary(ctx, req)
 }
 
 // GetDestinationStatus calls hopgate.v1.LedgerService.GetDestinationStatus.
@@ -489,6 +506,8 @@ type LedgerServiceHandler interface {
 	SubmitStream(context.Context, *connect.BidiStream[v1.SubmitStreamRequest, v1.SubmitStreamResponse]) error
 	// GetSourceStatus returns what a message's source knows of it.
 	GetSourceStatus(context.Context, *connect.Request[v1.GetSourceStatusRequest]) (*connect.Response[v1.GetSourceStatusResponse], error)
+	// GetSettlements returns the digests and verdicts of GetSourceStatus for several messages.
+	GetSettlements(context.Context, *connect.Request[v1.GetSettlementsRequest]) (*connect.Response[v1.GetSettlementsResponse], error)
 	// GetDestinationStatus returns what a message's destination knows of it.
 	GetDestinationStatus(context.Context, *connect.Request[v1.GetDestinationStatusRequest]) (*connect.Response[v1.GetDestinationStatusResponse], error)
 	// GetDestinationStatuses is GetDestinationStatus for several messages.
@@ -560,6 +579,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		LedgerServiceGetSourceStatusProcedure,
 		svc.GetSourceStatus,
 		connect.WithSchema(ledgerServiceMethods.ByName("GetSourceStatus")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceGetSettlementsHandler := connect.NewUnaryHandler(
+		LedgerServiceGetSettlementsProcedure,
+		svc.GetSettlements,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetSettlements")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceGetDestinationStatusHandler := connect.NewUnaryHandler(
@@ -702,6 +727,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceSubmitStreamHandler.ServeHTTP(w, r)
 		case LedgerServiceGetSourceStatusProcedure:
 			ledgerServiceGetSourceStatusHandler.ServeHTTP(w, r)
+		case LedgerServiceGetSettlementsProcedure:
+			ledgerServiceGetSettlementsHandler.ServeHTTP(w, r)
 		case LedgerServiceGetDestinationStatusProcedure:
 			ledgerServiceGetDestinationStatusHandler.ServeHTTP(w, r)
 		case LedgerServiceGetDestinationStatusesProcedure:
@@ -765,6 +792,10 @@ func (UnimplementedLedgerServiceHandler) SubmitStream(context.Context, *connect.
 
 func (UnimplementedLedgerServiceHandler) GetSourceStatus(context.Context, *connect.Request[v1.GetSourceStatusRequest]) (*connect.Response[v1.GetSourceStatusResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("hopgate.v1.LedgerService.GetSourceStatus is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetSettlements(context.Context, *connect.Request[v1.GetSettlementsRequest]) (*connect.Response[v1.GetSettlementsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("hopgate.v1.LedgerService.GetSettlements is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) GetDestinationStatus(context.Context, *connect.Request[v1.GetDestinationStatusRequest]) (*connect.Response[v1.GetDestinationStatusResponse], error) {

@@ -99,6 +99,7 @@ export class Client {
     closed: this.#closer.signal,
     followSequences: (ledger, buildRequest, signal) => this.#follow(ledger, "FollowSequences", buildRequest, signal),
     readDecisions: (ledger, requests) => this.#read(ledger, "GetDestinationStatuses", { requests }),
+    readSettlements: (ledger, ids) => this.#read(ledger, "GetSettlements", { ids }),
   });
 
   private constructor(

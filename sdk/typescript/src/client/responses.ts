@@ -74,6 +74,7 @@ export interface Responses {
     released?: boolean;
   };
   GetDestinationStatuses: { statuses?: Responses["GetDestinationStatus"][] };
+  GetSettlements: { settlements?: Pick<RawSourceStatus, "digest" | "verdict" | "resolved">[] };
   GetKeyResult: { results?: RawOperationResult[] };
   FollowOutcomes: RawOutcomePage;
   FollowSequences: { watermark?: string; ranges?: string[]; next?: string };

@@ -1,5 +1,6 @@
 // When a wait for an outcome reads its message's status. It follows client/wait.go.
 import { checkRule } from "../verifier/errors.js";
+import { BatchReader } from "./batch-reader.js";
 import type { MessageQuery } from "./digests.js";
 import { RequestLimiter } from "./limiter.js";
 import { convertOutcome, type Outcome, type Responses } from "./responses.js";
@@ -14,27 +15,24 @@ const POLL_SPACING_MS = 50;
 /** The number of waits up to which each starts with a read, and reads by itself. */
 const MAX_UNBATCHED_WAITS = 64;
 const MAX_CONCURRENT_READS = 32;
-const MAX_DECISION_BATCH_LENGTH = 256;
 const WATCH_IDLE_TIMEOUT_MS = 3000;
 /** Those of the error with which the functions of Node.js reject after an abort. */
 const ABORT_ERROR_FIELDS = { name: "AbortError", code: "ABORT_ERR" };
-
-type Decision = Responses["GetDestinationStatus"];
 
 export interface WaitServices {
   closed: AbortSignal;
   followSequences: FollowSequences;
   readDecisions: (ledger: string, requests: object[]) => Promise<Responses["GetDestinationStatuses"]>;
+  readSettlements: (ledger: string, ids: string[]) => Promise<Responses["GetSettlements"]>;
 }
 
 /** What the waits of one stream share. */
 interface StreamWaits {
-  destination: string;
   watch: StreamWatch;
   reads: RequestLimiter;
   idleTimer: NodeJS.Timeout;
-  /** The reads for the next calls of `GetDestinationStatuses`, or undefined while none is running. */
-  decisionReads?: { query: MessageQuery; resolve: (decision?: Decision) => void }[];
+  decisions: BatchReader<Responses["GetDestinationStatus"]>;
+  settlements: BatchReader<NonNullable<Responses["GetSettlements"]["settlements"]>[number]>;
 }
 
 /** A client's waits for outcomes. */
@@ -99,10 +97,9 @@ export class OutcomeWaits {
         clearTimeout(timer);
         sleeping = createSleep();
         checkEnded();
-        const isBatched = this.#waitCount > MAX_UNBATCHED_WAITS && query.digest !== undefined && watch.hasVerdict(sequence);
-        const decision = isBatched ? await this.#readDecision(stream, query) : undefined;
-        if (decision?.verdict && decision.verdict !== "outcome_unknown" && !decision.released) return convertOutcome(decision.verdict, decision);
-        const outcome = await stream.reads.runRequest(0, () => (signal?.aborted ? Promise.resolve(undefined) : readOutcome()));
+        const isBatched = this.#waitCount > MAX_UNBATCHED_WAITS && watch.hasVerdict(sequence);
+        let outcome = isBatched ? await readBatchedOutcome(stream, query) : undefined;
+        outcome ??= await stream.reads.runRequest(0, () => (signal?.aborted ? Promise.resolve(undefined) : readOutcome()));
         if (outcome) return outcome;
       }
     } finally {
@@ -135,29 +132,32 @@ export class OutcomeWaits {
         this.#streams.delete(name);
         watch.stop();
       }, WATCH_IDLE_TIMEOUT_MS).unref();
-      stream = { destination, watch, idleTimer, reads: new RequestLimiter(MAX_CONCURRENT_READS) };
+      const decisions = new BatchReader(async (queries) => {
+        const requests = queries.map(({ id, digest }) => ({ id, digest }));
+        return (await this.services.readDecisions(destination, requests)).statuses;
+      });
+      const settlements = new BatchReader(async (queries) => {
+        const ids = queries.map(({ id }) => id);
+        return (await this.services.readSettlements(source, ids)).settlements;
+      });
+      stream = { watch, idleTimer, decisions, settlements, reads: new RequestLimiter(MAX_CONCURRENT_READS) };
       this.#streams.set(name, stream);
     }
     return stream;
   }
+}
 
-  /** Resolves to the destination's status of the message, or to undefined after any error. */
-  #readDecision(stream: StreamWaits, query: MessageQuery): Promise<Decision | undefined> {
-    if (!stream.decisionReads) setImmediate(() => void this.#runDecisionReads(stream));
-    return new Promise((resolve) => (stream.decisionReads ??= []).push({ query, resolve }));
+/** Returns the outcome of `getStatus` if that is the destination's decision alone. */
+async function readBatchedOutcome(stream: StreamWaits, query: MessageQuery): Promise<Outcome | undefined> {
+  const decision = await stream.decisions.readMessage(query);
+  if (!decision?.verdict || decision.verdict === "outcome_unknown") return undefined;
+  if (query.digest === undefined || decision.released) {
+    const settlement = await stream.settlements.readMessage(query);
+    const isSettledAlike = settlement?.verdict === decision.verdict && !settlement.resolved;
+    const digest = query.digest ?? settlement?.digest;
+    // A source that has pruned the digest matched it when it settled.
+    const isMatched = digest === undefined ? isSettledAlike : digest === decision.digest;
+    if (!isMatched || (decision.released && !isSettledAlike)) return undefined;
   }
-
-  async #runDecisionReads(stream: StreamWaits): Promise<void> {
-    let hasFailed = false;
-    while (stream.decisionReads?.length) {
-      const batch = stream.decisionReads.splice(0, MAX_DECISION_BATCH_LENGTH);
-      const requests = batch.map(({ query: { id, digest } }) => ({ id, digest }));
-      const response: Responses["GetDestinationStatuses"] | undefined = hasFailed
-        ? undefined
-        : await this.services.readDecisions(stream.destination, requests).catch(() => undefined);
-      hasFailed = !response;
-      for (const [index, { resolve }] of batch.entries()) resolve(response?.statuses?.[index]);
-    }
-    stream.decisionReads = undefined;
-  }
+  return convertOutcome(decision.verdict, decision);
 }
