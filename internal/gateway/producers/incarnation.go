@@ -24,7 +24,9 @@ func (t *Table) CheckIncarnation(transaction *ir.ClientTransaction, now ir.Time)
 	return t.restore.CheckLostTransaction(transaction, now, func() restore.Producer {
 		key := EncodeKey(transaction)
 		p, startedIn := t.loadProducer(key, transaction), uint64(0)
-		persist.DecodeFields(t.block.Store.Get(persist.AddPrefix(persist.PrefixProducerIncarnation, key)), &startedIn)
+		if p.isKnown {
+			persist.DecodeFields(t.block.Store.Get(persist.AddPrefix(persist.PrefixProducerIncarnation, key)), &startedIn)
+		}
 		return restore.Producer{IsKnown: p.isKnown, LastSequence: p.last, StartedIn: ir.Incarnation(startedIn)}
 	})
 }

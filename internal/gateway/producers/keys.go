@@ -46,6 +46,7 @@ func EstimateKeyWork(operations []ir.Operation) (work int) {
 // DeduplicateKeys returns run, except that a send with a key runs only if the ledger has no record of that key. hashes
 // has the result of ir.Send.HashWithoutKey at the index of each such send.
 func (t *Table) DeduplicateKeys(outer *ir.ClientTransaction, hashes []ir.Hash, run RunOperation) RunOperation {
+	t.extendFilter(len(hashes))
 	return func(index int) ir.OperationResult {
 		sendKey := ir.GetSendKey(outer.Operations[index])
 		if sendKey == nil {

@@ -42,6 +42,9 @@ func EncodeKey(transaction *ir.ClientTransaction) []byte {
 func (t *Table) loadProducer(key []byte, transaction *ir.ClientTransaction) producer {
 	p := producer{key: key, sender: transaction.Sender, last: transaction.Acknowledged}
 	p.acknowledged = p.last
+	if t.filter.excludesKey(key) {
+		return p
+	}
 	if stored := t.block.Store.Get(persist.AddPrefix(persist.PrefixProducer, key)); stored != nil {
 		if stored[0] == keyRecordMarker {
 			p.decodeKeyRecord(stored)
@@ -132,6 +135,7 @@ func (t *Table) applyClientTransaction(
 
 func (t *Table) registerProducer(p *producer) {
 	t.state.ProducerCount++
+	t.filter.addKey(p.key)
 	t.recordProducerIncarnation(p.key)
 	t.expiries.Append(append(persist.EncodeFields(p.expiresAt), p.key...))
 }

@@ -32,6 +32,7 @@ type Table struct {
 	shares  *ClientShares
 	// expiries has each producer's key after the time at which it may be forgotten.
 	expiries statemachine.Queue
+	filter   keyFilter
 }
 
 // Open returns the Table in the store of context.
