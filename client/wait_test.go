@@ -23,8 +23,15 @@ const watchedCount = 3000
 
 var watchedDigest = ir.Hash{1}
 
+func getSavedDigest(id string) ir.Hash {
+	if strings.HasSuffix(id, "00") {
+		return ir.Hash{2}
+	}
+	return watchedDigest
+}
+
 // watchedLedgers is a source that has saved watchedCount messages and settles none, and a destination that executes
-// them when decided is closed.
+// them when decided is closed. Every hundredth is a forged message at the destination.
 type watchedLedgers struct {
 	decided               chan struct{}
 	isDecided             atomic.Bool
@@ -59,22 +66,35 @@ func (r watchedReplica) GetSourceStatus(
 	_ context.Context, request *connect.Request[hopgatev1.GetSourceStatusRequest],
 ) (*connect.Response[hopgatev1.GetSourceStatusResponse], error) {
 	r.readCount.Add(1)
-	status := &hopgatev1.SourceStatus{Id: request.Msg.Id, Digest: watchedDigest.String()}
+	status := &hopgatev1.SourceStatus{Id: request.Msg.Id, Digest: getSavedDigest(request.Msg.Id).String()}
 	return connect.NewResponse(&hopgatev1.GetSourceStatusResponse{Status: status}), nil
 }
 
-func (r watchedReplica) getDecision() *hopgatev1.GetDestinationStatusResponse {
+func (r watchedReplica) GetSettlements(
+	_ context.Context, request *connect.Request[hopgatev1.GetSettlementsRequest],
+) (*connect.Response[hopgatev1.GetSettlementsResponse], error) {
+	response := &hopgatev1.GetSettlementsResponse{}
+	for _, id := range request.Msg.Ids {
+		response.Settlements = append(response.Settlements, &hopgatev1.Settlement{Digest: getSavedDigest(id).String()})
+	}
+	return connect.NewResponse(response), nil
+}
+
+func (r watchedReplica) getDecision(digest string) *hopgatev1.GetDestinationStatusResponse {
 	if !r.isDecided.Load() {
 		return &hopgatev1.GetDestinationStatusResponse{}
+	}
+	if digest != "" && digest != watchedDigest.String() {
+		return &hopgatev1.GetDestinationStatusResponse{Verdict: "id_conflict", Digest: digest}
 	}
 	return &hopgatev1.GetDestinationStatusResponse{Verdict: "executed", Digest: watchedDigest.String()}
 }
 
 func (r watchedReplica) GetDestinationStatus(
-	context.Context, *connect.Request[hopgatev1.GetDestinationStatusRequest],
+	_ context.Context, request *connect.Request[hopgatev1.GetDestinationStatusRequest],
 ) (*connect.Response[hopgatev1.GetDestinationStatusResponse], error) {
 	r.readCount.Add(1)
-	return connect.NewResponse(r.getDecision()), nil
+	return connect.NewResponse(r.getDecision(request.Msg.Digest)), nil
 }
 
 func (r watchedReplica) GetDestinationStatuses(
@@ -82,8 +102,8 @@ func (r watchedReplica) GetDestinationStatuses(
 ) (*connect.Response[hopgatev1.GetDestinationStatusesResponse], error) {
 	r.batchCount.Add(1)
 	response := &hopgatev1.GetDestinationStatusesResponse{}
-	for range request.Msg.Requests {
-		response.Statuses = append(response.Statuses, r.getDecision())
+	for _, single := range request.Msg.Requests {
+		response.Statuses = append(response.Statuses, r.getDecision(single.Digest))
 	}
 	return connect.NewResponse(response), nil
 }
@@ -104,8 +124,13 @@ func TestWaitsAreWokenByTheDestinationAndShareTheirReads(t *testing.T) {
 	for sequence := range uint64(watchedCount) {
 		group.Go(func() error {
 			id := ir.MessageID{Stream: ir.Stream{Source: 1, Destination: 2, Application: "inbox"}, Sequence: sequence + 1}
-			status, err := sdk.WaitForOutcomeByDigest(ctx, id, watchedDigest, nil)
-			if err == nil && (status.State != client.StateExecuted || status.ID != sdk.FormatMessageID(id)) {
+			text := sdk.FormatMessageID(id)
+			digest, isExecuted := getSavedDigest(text), getSavedDigest(text) == watchedDigest
+			if sequence%3 > 0 {
+				digest = ir.Hash{}
+			}
+			status, err := sdk.WaitForOutcomeByDigest(ctx, id, digest, nil)
+			if err == nil && ((status.State == client.StateExecuted) != isExecuted || status.ID != text) {
 				err = fmt.Errorf("the status of %v is %+v", id, status)
 			}
 			return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -125,7 +126,9 @@ func TestServiceSendsWithKeysFindsAndFollowsItsMessages(t *testing.T) {
 	if status.ID != "alpha/beta/inbox/17" || status.State != client.StateExecuted {
 		t.Errorf("the status of order-17 is %+v", status)
 	}
+	n.RequireNoError(os.CopyFS(filepath.Join(bundle, "clients", "bob"), os.DirFS(n.Directory.GetClientDirectory("bob"))))
 	for arguments, expectedText := range map[string]string{
+		"outcomes --ledger alpha --dir " + bundle:              "clients alice, bob; select one",
 		"status --from alpha --key order-17":                   "no final write of client admin",
 		"status --from alpha --key hk1.0":                      "not a complete generated key",
 		"status alpha/beta/inbox/1 --from alpha --key k":       "expected either a message ID",
