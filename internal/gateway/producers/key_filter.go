@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// minFilterWords is the size of a keyFilter on a ledger with few producers: 128 KiB.
-	minFilterWords = 1 << 14
+	// minFilterWords is the size of a keyFilter on a ledger with few producers: 2 MiB.
+	minFilterWords = 1 << 18
 	// maxKeysPerWord is the load at which a keyFilter is built again. About 3% of its answers are false positives then.
 	maxKeysPerWord = 8
 	// scannedKeysPerSend is how many stored producers each keyed send adds to an incomplete keyFilter.
