@@ -48,17 +48,9 @@ func (c *Client) WaitForOutcomeByDigest(
 	}
 	waiter := c.addWaiter(id, w.query.digest != "")
 	defer waiter.remove()
-	timer := time.NewTimer(time.Hour)
-	defer timer.Stop()
 	for interval := minPollInterval; ; interval = min(interval*5/4, maxPollInterval) {
-		timer.Reset(w.selectDelay(waiter, interval))
-		select {
-		case <-waiter.wake:
-		case <-timer.C:
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		case <-c.lifetime.Done():
-			return nil, errClosed
+		if err := w.awaitNextRead(ctx, waiter, interval); err != nil {
+			return nil, err
 		}
 		if status, err := w.readWatchedOutcome(ctx, waiter); status != nil || err != nil {
 			return status, err
@@ -71,6 +63,25 @@ type outcomeWait struct {
 	client    *Client
 	query     messageQuery
 	onPending func(*Status)
+}
+
+// awaitNextRead returns when waiter is woken, or after the result of selectDelay, which can grow meanwhile.
+func (w *outcomeWait) awaitNextRead(ctx context.Context, waiter *sequenceWaiter, pollInterval time.Duration) error {
+	for startedAt := time.Now(); ; {
+		remaining := w.selectDelay(waiter, pollInterval) - time.Since(startedAt)
+		if remaining <= 0 {
+			return nil
+		}
+		select {
+		case <-waiter.wake:
+			return nil
+		case <-time.After(remaining):
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-w.client.lifetime.Done():
+			return errClosed
+		}
+	}
 }
 
 // selectDelay returns the time until the next read, unless waiter is woken first.
