@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -37,5 +38,35 @@ func TestClientAtItsShareOfUncommittedBytesLeavesRoom(t *testing.T) {
 		g.expectCode(g.submit(leader, fmt.Sprint("light/", round)), "")
 		g.expectCode(heavy[10], "")
 		g.expectCode(heavy[19], ir.CodeOverloaded)
+	}
+}
+
+// A stopped machine lets its leader admit transactions although the wait has not ended.
+func TestBlocksOfAStoppedLeaderThatWaitsPrecedeServiceAndAreRegular(t *testing.T) {
+	t.Parallel()
+	g := newTestGroup(t, 1, 4, nil)
+	g.witness = &testWitness{isStopped: true}
+	g.start(g.replicas...)
+	leader := g.waitForLeader()
+	g.expectCode(g.submit(leader, "claim"), "")
+	for _, block := range slices.Concat(g.listEntries(leader)...) {
+		if !block.PrecedesService || block.IsInterim {
+			t.Fatalf("block %d has PrecedesService %t and IsInterim %t, expected true and false",
+				block.Height, block.PrecedesService, block.IsInterim)
+		}
+	}
+}
+
+func TestLeaderStoresNoClockStepWhileItsTimeIsUnchecked(t *testing.T) {
+	t.Parallel()
+	g := newWitnessedGroup(t, 1, 4)
+	g.waitForService()
+	leader := g.findLeader()
+	leader.clock.hasUnsavedStep = true
+	for _, isTimeChecked := range []bool{false, true} {
+		leader.proposer.witnesses.wait = &witnessWait{isTimeChecked: isTimeChecked}
+		if isDue := leader.proposer.getEmptyBlockDeadline() < never; isDue != isTimeChecked {
+			t.Errorf("with isTimeChecked %t, a block is due: %t", isTimeChecked, isDue)
+		}
 	}
 }
