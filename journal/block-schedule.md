@@ -1,4 +1,4 @@
-Commit e47890b has the code that this file describes. That code is not in the product.
+The figures in this file are of commit e47890b. Its schedule is in the product; [block-schedule-port.md](block-schedule-port.md) has the port and what it changes.
 
 # When a leader closes blocks
 

@@ -1,4 +1,5 @@
-Commit e47890b has the code that this file describes. That code is not in the product.
+The figures in this file are of commit e47890b. Its [storage](storage-port.md), [runtime](runtime-port.md), [block schedule](block-schedule-port.md) and linked checkpoints are in the product.
+Its congestion control, sublinks, follower forwarding and leader balancing are not.
 
 # The cost at a low rate
 

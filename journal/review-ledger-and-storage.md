@@ -1,4 +1,5 @@
-Commit e47890b has the code that this file describes. Its direct I/O and its references into the log are [ported](storage-port.md).
+Commit e47890b has the code that this file describes. Its direct I/O and its references into the log are [ported](storage-port.md), and so are its
+[entries of several blocks](block-schedule-port.md), where no snapshot ends inside an entry.
 
 # Review of direct I/O, references into the log, open entries, handovers and forwarding
 

@@ -37,7 +37,7 @@ func addInitFlags(target *cobra.Command) *initFlags {
 	flags.StringVar(&f.hostsPath, "hosts", "", "`file` of the machines to place the processes on (default: this machine, on loopback)")
 	flags.IntVar(&f.basePort, "base-port", defaultInitFlags.basePort, "first port on each machine")
 	flags.DurationVar(&f.challengeWindow, "challenge-window", 0, "replace the window of every optimistic link")
-	flags.DurationVar(&f.blockInterval, "block-interval", 0, "replace every ledger's least time between blocks")
+	flags.DurationVar(&f.blockInterval, "block-interval", 0, "replace every ledger's time between block ticks")
 	flags.DurationVar(&f.spreadTolerance, "spread-tolerance", 0, "replace the floor that every ledger may add to spread load over more paths")
 	flags.Uint64Var(&f.historyBytes, "history-bytes", 0, "replace every ledger's bound on the history kept for proofs")
 	flags.Uint64Var(&f.eventBytes, "event-bytes", 0, "replace every ledger's bound on its event log")

@@ -136,7 +136,7 @@ func newLedgerAddCommand(c *command.Context) *cobra.Command {
 	})
 	add.Flags().IntVar(&ledger.Replicas, "replicas", defaultReplicaCount, "number of replicas, 4 to 7")
 	add.Flags().Var((*durationValue)(&ledger.FinalityDelay), "finality-delay", "time until a block is final")
-	add.Flags().Var((*durationValue)(&ledger.BlockInterval), "block-interval", "shortest time between blocks; 0 is the default")
+	add.Flags().Var((*durationValue)(&ledger.BlockInterval), "block-interval", "time between block ticks; 0 is the default")
 	add.Flags().StringSliceVar(&peers, "link", nil, "also add a link, as `LEDGER:PROTOCOL`; may be repeated")
 	settings.addFlags(add)
 	addDeferFlag(add, &activation)
