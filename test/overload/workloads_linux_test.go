@@ -29,6 +29,8 @@ const (
 	transactionCount, roundBytes = 32, 16 << 20
 	// maxPayloadBytes bounds the large payloads of a run, each of which is on disk about 20 times.
 	maxPayloadBytes = 64 << 20
+	// maxBatchLength is the limit of the reads about several messages.
+	maxBatchLength = 256
 	// destinationLink leads from A to B.
 	destinationLink = 2
 )
@@ -103,14 +105,40 @@ func listWorkloads() []workload {
 		newReadWorkload(destinationID, rpc.LedgerServiceQueryProcedure, func(*rand.Rand) proto.Message {
 			return &hopgatev1.QueryRequest{Application: inbox.Name, Request: inboxQuery}
 		}),
-		newStreamWorkload(rpc.LedgerServiceFollowInboxProcedure, func(random *rand.Rand) proto.Message {
+		newStreamWorkload(destinationID, rpc.LedgerServiceFollowInboxProcedure, func(random *rand.Rand) proto.Message {
 			return &hopgatev1.FollowInboxRequest{After: random.Uint64N(16)}
 		}),
-		newStreamWorkload(rpc.LedgerServiceFollowQueryProcedure, func(*rand.Rand) proto.Message {
+		newStreamWorkload(destinationID, rpc.LedgerServiceFollowQueryProcedure, func(*rand.Rand) proto.Message {
 			return &hopgatev1.FollowQueryRequest{Application: inbox.Name, Request: inboxQuery}
 		}),
-		newStreamWorkload(rpc.LedgerServiceFollowLogProcedure, func(random *rand.Rand) proto.Message {
+		newStreamWorkload(destinationID, rpc.LedgerServiceFollowLogProcedure, func(random *rand.Rand) proto.Message {
 			return &hopgatev1.FollowLogRequest{Log: drawLog(random)}
+		}),
+		newStreamWorkload(sourceID, rpc.LedgerServiceFollowOutcomesProcedure, func(random *rand.Rand) proto.Message {
+			return &hopgatev1.FollowOutcomesRequest{Application: drawElement(random, "", "lending")}
+		}),
+		newStreamWorkload(sourceID, rpc.LedgerServiceFollowSequencesProcedure, func(random *rand.Rand) proto.Message {
+			return &hopgatev1.FollowSequencesRequest{Source: "A", Destination: drawElement(random, "B", "C"), Application: inbox.Name}
+		}),
+		newReadWorkload(sourceID, rpc.LedgerServiceListOutcomesProcedure, func(random *rand.Rand) proto.Message {
+			return &hopgatev1.ListOutcomesRequest{Application: drawElement(random, "", "lending")}
+		}),
+		newReadWorkload(sourceID, rpc.LedgerServiceGetKeyResultProcedure, func(random *rand.Rand) proto.Message {
+			return &hopgatev1.GetKeyResultRequest{Sender: drawElement(random, heavyClients...), Key: fmt.Sprint(random.Uint64())}
+		}),
+		newReadWorkload(sourceID, rpc.LedgerServiceGetSettlementsProcedure, func(random *rand.Rand) proto.Message {
+			request := &hopgatev1.GetSettlementsRequest{}
+			for range maxBatchLength {
+				request.Ids = append(request.Ids, drawExecutedID(random))
+			}
+			return request
+		}),
+		newReadWorkload(destinationID, rpc.LedgerServiceGetDestinationStatusesProcedure, func(random *rand.Rand) proto.Message {
+			request := &hopgatev1.GetDestinationStatusesRequest{}
+			for range maxBatchLength {
+				request.Requests = append(request.Requests, &hopgatev1.GetDestinationStatusRequest{Id: drawExecutedID(random)})
+			}
+			return request
 		}),
 	}
 }
@@ -145,8 +173,8 @@ func newReadWorkload(ledger ir.LedgerID, path string, drawMessage func(*rand.Ran
 	}}
 }
 
-func newStreamWorkload(path string, drawMessage func(*rand.Rand) proto.Message) workload {
-	return workload{path, destinationID, func(ctx context.Context, l *load) {
+func newStreamWorkload(ledger ir.LedgerID, path string, drawMessage func(*rand.Rand) proto.Message) workload {
+	return workload{path, ledger, func(ctx context.Context, l *load) {
 		l.repeatRequests(ctx, maxStreamCount, func(random *rand.Rand) *http.Request {
 			return l.newStreamRequest(path, bytes.NewReader(l.encodeEnvelope(drawMessage(random))))
 		})
