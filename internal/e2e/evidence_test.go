@@ -100,12 +100,19 @@ func TestForgedEvidenceIsRefused(t *testing.T) {
 
 	t.Run("storm", func(t *testing.T) {
 		background := startBench(t, network, "6s")
-		result := testnet.RunJSON[chaos.StormResult](network, "chaos", "storm", "--rate", "1000", "--duration", "3s")[0]
+		runStorm := func() chaos.StormResult {
+			return testnet.RunJSON[chaos.StormResult](network, "chaos", "storm", "--rate", "1000", "--duration", "3s")[0]
+		}
+		result := runStorm()
 		if !slices.Equal(result.Ledgers, []string{"b"}) || result.SameLink == 0 || result.OtherLink == 0 || result.Forged == 0 ||
-			result.Refusals[ir.CodeDuplicateBatch] == 0 || result.Refusals[ir.CodeInvalidSignature] == 0 {
+			result.Refusals[ir.CodeDuplicateBatch] == 0 {
 			t.Errorf("the storm gave %+v", result)
 		}
 		background.expectCleanRun(t)
+		// A forgery reaches the signature check only with the link's next sequence, which the load can take first.
+		testnet.WaitUntil(t, "a forgery is refused for its signature", func() bool {
+			return result.Refusals[ir.CodeInvalidSignature] > 0 || runStorm().Refusals[ir.CodeInvalidSignature] > 0
+		})
 	})
 
 	t.Run("foreign credentials", func(t *testing.T) { expectForeignCertificateRefused(t, network) })
