@@ -342,3 +342,24 @@ func TestShortTimeoutsLeaveAHubThatFallsBehind(t *testing.T) {
 	}
 	expectEqual(t, "the failure count", f.Finish(ir.Minute).Failed, 0)
 }
+
+func TestOnlyMessagesThatASlowLinkWouldLetExpireAreResent(t *testing.T) {
+	f := newTwinHubFixture(t)
+	f.HasLinkReports = false
+	journeys := f.recordJourneys()
+	link := f.GetLink("hub", "beta")
+	link.Delay = 30 * ir.Second
+	urgent, other := f.alpha.Send(100, newTimedSend("", 5*ir.Second)), f.alpha.Send(100, newSend(beta))
+	f.reportLink("bypass", "beta", ir.LinkSlow, 0) // a hold-down
+	f.Report(ir.LinkReport{Link: link.ID, Reporter: hub, Fault: ir.LinkSlow, Delay: link.Delay})
+	expectEqual(t, "the hub of a new message", f.getFirstHub(newSend(beta)), "bypass")
+	f.Run(2 * ir.Second)
+	countDecided := func(ids []ir.MessageID) (count int) {
+		for _, id := range ids {
+			count += min(int(journeys[id].decidedAt), 1)
+		}
+		return count
+	}
+	expectEqual(t, "the count of decided messages with a short timeout", countDecided(urgent), len(urgent))
+	expectAtMost(t, "the count of the others", uint64(countDecided(other)), 1) // a probe
+}

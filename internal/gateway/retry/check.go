@@ -49,7 +49,7 @@ func (s *Scheduler) checkGroup(stream *Stream, group *Group) {
 	}
 	wake = min(wake, s.checkParked(stream, group))
 	wake = min(wake, s.selectResendRoute(stream, group))
-	if !slices.ContainsFunc(group.Flights, func(f *flight) bool { return f.State > stateHeld || !f.isFirst() }) {
+	if !slices.ContainsFunc(group.Flights, func(f *flight) bool { return f.State != stateSent || !f.isFirst() }) {
 		group.OverdueSince = 0
 	}
 	if group.CheckAt = ir.Never; wake != ir.Never {
@@ -121,6 +121,11 @@ func (s *Scheduler) applyPathCondition(stream *Stream, group *Group, f *flight) 
 		lead := routing.GetFloor(s.block.Registry, path) - route.Floor - s.GetRoundTrip(stream, route.Path)
 		s.moveByTime(stream, group, f, s.block.Time.Add(1-lead), ir.Never, stateQueued)
 	}
+	// Delay alone causes a resend only if it would let the messages expire, and the group's route would not.
+	if f.State == stateSent && path != route.Path && group.NoPath == nil && s.summarizeLinks(path).delay > 0 &&
+		s.isTooSlow(group, path) && !s.isTooSlow(group, route.Path) && s.getCondition(stream, route.Path).isUsable() {
+		s.moveFlight(stream, group, f, stateQueued)
+	}
 	if record := stream.findPath(path); f.State != stateHeld {
 		if s.getCondition(stream, path) == conditionDown {
 			s.moveByTime(stream, group, f, s.getHeldTime(path), ir.Never, stateHeld)
@@ -129,6 +134,11 @@ func (s *Scheduler) applyPathCondition(stream *Stream, group *Group, f *flight) 
 			s.moveFlight(stream, group, f, stateOverdue)
 		}
 	}
+}
+
+// isTooSlow reports whether the floor and the reported delay of path exceed a timeout of the group.
+func (s *Scheduler) isTooSlow(group *Group, path ir.Path) bool {
+	return routing.GetFloor(s.block.Registry, path)+s.summarizeLinks(path).delay > group.Expiry.MinTimeout
 }
 
 // selectResendRoute sets ResendRoute and each HasBetterRoute. It returns when the route may next change by itself.

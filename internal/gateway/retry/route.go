@@ -72,8 +72,8 @@ func (s *Scheduler) findPreferredRoute(stream *Stream, group *Group) {
 const penaltyConditionShift, penaltyFailureShift = 56, 1
 
 // getPenalty ranks a path. Of the working ones, that with the fewest timeouts on its links is best, and then one that
-// is known to answer. Of those that are down, the last to have answered is best, so a path that has failed gets new
-// messages again only after evidence.
+// is known to answer. Degraded ones rank by their floor and reported delay. Of those that are down, the last to have
+// answered is best, so a path that has failed gets new messages again only after evidence.
 func (s *Scheduler) getPenalty(stream *Stream, path ir.Path) int {
 	s.block.Work.AddWork(block.StepWork * path.Len())
 	links, record := s.summarizeLinks(path), stream.findPath(path)
@@ -84,6 +84,8 @@ func (s *Scheduler) getPenalty(stream *Stream, path ir.Path) int {
 		penalty += links.failureCount << penaltyFailureShift
 	case current == conditionWorking:
 		penalty += links.failureCount<<penaltyFailureShift + 1
+	case current == conditionDegraded:
+		penalty += int(routing.GetFloor(s.block.Registry, path)+links.delay) << penaltyFailureShift
 	case current == conditionDown && record != nil:
 		penalty += int(s.block.Time - record.AnsweredAt)
 	case current == conditionDown:
