@@ -11,7 +11,7 @@ A leader that was stopped for 450 of each 500 ms met none of them, and led for 2
 |---|---|
 | 450 ms for every ledger | Rejected by reading. An idle leader's frames can be 360 ms apart, and every stall of a busy machine would cost an election |
 | The leader permits it in each frame, and followers extend it after stalls (e47890b) | Changes the header of every frame, so it cannot run beside the last release. It needs a second heartbeat timer |
-| Leader and followers each derive it from the appends (chosen) | The log must have grown by 512 KiB/s for 3 s with no gap above 330 ms. One stall restores the long timeout for 3 s |
+| Leader and followers each derive it from the appends (chosen) | The log must have grown by 1 MiB/s for 10 s with no gap above 330 ms. One stall, or one late timer of the follower, restores the long timeout for 10 s |
 
 Only the detection is shorter. An election still lasts as long as its votes' writes (slow-fsync-prevents-election.md).
 
@@ -30,6 +30,9 @@ The `leader-*` scenarios with 7 ledgers, single runs on a machine with a load av
 
 Those runs had a timeout of 450 ms and a gap of 250 ms. Entries of several blocks then put 280 ms between the appends of a ledger with a finality delay of 450 ms, which silently restored the
 long timeout. The gap is now 330 ms, and the timeout 500 ms with a heartbeat at every tick. A ledger with a finality delay above about 480 ms appends too seldom for it.
+
+They also needed only 512 KiB/s for 3 s. A test of overload then saw an election at a load average of 110. Its leader had been silent for at least 0.9 s, so the short timeout may not have been
+the cause, but a starved machine must not cause elections: the conditions are now stricter, and a follower's own lateness counts.
 
 ## A leader that seldom runs
 

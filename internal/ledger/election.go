@@ -57,6 +57,8 @@ type election struct {
 	voteTransitEnd time.Duration
 
 	growth logGrowth
+	// hasShortTimeout is set while campaignAt and leaseEnd are those of a steady log.
+	hasShortTimeout bool
 	// lateTickCount counts a leader's consecutive late ticks. It last handed over for them in lateTerm.
 	lateTickCount      int
 	lateTerm           uint64
@@ -72,7 +74,7 @@ func (r *Replica) startElectionTimer() {
 }
 
 func (r *Replica) scheduleCampaign(delay time.Duration) {
-	r.election.campaignAt = r.env.Elapsed() + delay
+	r.election.campaignAt, r.election.hasShortTimeout = r.env.Elapsed()+delay, false
 	r.setDeadline(&r.election.timer, r.election.campaignAt, (*Replica).handleElectionTimer)
 }
 
@@ -88,7 +90,7 @@ func (r *Replica) startFastElection() {
 
 func (r *Replica) handleElectionTimer() {
 	e, now := &r.election, r.env.Elapsed()
-	if now < e.campaignAt {
+	if r.recordTimerLateness(now - e.timer.at); now < e.campaignAt {
 		r.setDeadline(&e.timer, e.campaignAt, (*Replica).handleElectionTimer)
 		return
 	}
@@ -188,6 +190,7 @@ func (r *Replica) stopLeading() {
 
 func (r *Replica) handleHeartbeatTimer() {
 	lateness := r.env.Elapsed() - r.election.timer.at
+	r.recordTimerLateness(lateness)
 	r.setDeadline(&r.election.timer, r.env.Elapsed()+heartbeatInterval, (*Replica).handleHeartbeatTimer)
 	activeCount := 1
 	for _, peer := range r.peers {

@@ -8,8 +8,10 @@ import "time"
 const (
 	// The log is steady once it has grown by Config.BusyLogRate for minSteadyDuration, with no gap above maxSteadyGap.
 	// The gap allows for entries of four blocks, which a finality delay of up to about 480 ms gives.
-	minSteadyDuration = 3 * time.Second
+	minSteadyDuration = 10 * time.Second
 	maxSteadyGap      = 330 * time.Millisecond
+	// A timer that is maxSteadyLateness late shows that the machine is short of CPU, and counts as a gap.
+	maxSteadyLateness = 60 * time.Millisecond
 	// The leader of a steady log skips no heartbeat, so only a stall of 300 ms or more can depose it.
 	shortElectionTimeout = heartbeatInterval + 300*time.Millisecond
 	shortLeaderLease     = shortElectionTimeout - 2*campaignStagger
@@ -52,6 +54,19 @@ func (r *Replica) recordLeaderContact() {
 	e.campaignAt, e.leaseEnd, e.campaignCount = now+timeout, now+lease, 0
 	if e.campaignAt < e.timer.at {
 		r.scheduleCampaign(timeout)
+	}
+	e.hasShortTimeout = lease == shortLeaderLease
+}
+
+// recordTimerLateness restores the long timeouts of a replica that has stalled itself: its leader may only have done so too.
+func (r *Replica) recordTimerLateness(lateness time.Duration) {
+	e := &r.election
+	if lateness < maxSteadyLateness {
+		return
+	}
+	if e.growth = (logGrowth{}); e.hasShortTimeout {
+		e.campaignAt, e.leaseEnd = e.campaignAt+e.timeout-shortElectionTimeout, e.leaseEnd+leaderLease-shortLeaderLease
+		e.hasShortTimeout = false
 	}
 }
 

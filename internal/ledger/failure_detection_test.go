@@ -9,23 +9,28 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
-// startBusyLoad makes the log grow by twice the default Config.BusyLogRate.
+func useLowBusyRate(config *Config) { config.BusyLogRate = 25_000 }
+
+// startBusyLoad makes the log grow by 50 KB/s, which is above the rate of useLowBusyRate.
 func (g *testGroup) startBusyLoad() (stop func()) {
 	return g.repeat(20*time.Millisecond, func() {
 		if leader := g.findLeader(); leader != nil {
 			g.sentCount++
-			g.submit(leader, fmt.Sprint(g.sentCount, strings.Repeat(" ", 20<<10)))
+			g.submit(leader, fmt.Sprint(g.sentCount, strings.Repeat(" ", 1000)))
 		}
 	})
 }
 
 func TestBusyLedgerAndItsAgentsReplaceAHungLeaderInHalfASecond(t *testing.T) {
 	runSeeds(t, 8, func(t *testing.T, seed uint64) {
-		g := newTestGroup(t, seed, 4+int(seed%4), func(config *Config) { config.FinalityDelay = 400 + ir.Duration(seed%3)*25 })
+		g := newTestGroup(t, seed, 4+int(seed%4), func(config *Config) {
+			useLowBusyRate(config)
+			config.FinalityDelay = 400 + ir.Duration(seed%3)*25
+		})
 		agent, oldLeader := g.startAgent(), g.waitForLeader()
 		g.subscribe(agent)
 		defer g.startBusyLoad()()
-		g.world.RunFor(5*time.Second + time.Duration(seed)*37*time.Millisecond)
+		g.world.RunFor(12*time.Second + time.Duration(seed)*37*time.Millisecond)
 		hasNewLeader, isCutOff := false, seed%2 == 0
 		agent.WatchLeader(func() { hasNewLeader = true })
 		if isCutOff {
@@ -42,7 +47,7 @@ func TestBusyLedgerAndItsAgentsReplaceAHungLeaderInHalfASecond(t *testing.T) {
 
 func TestOnlyASteadyLogShortensTheElectionTimeout(t *testing.T) {
 	runSeeds(t, 8, func(t *testing.T, seed uint64) {
-		g := newTestGroup(t, seed, 5, nil)
+		g := newTestGroup(t, seed, 5, useLowBusyRate)
 		leader := g.waitForLeader()
 		term := leader.hardState.Term
 		pauseAfterAppend := func(duration time.Duration) {
@@ -53,19 +58,43 @@ func TestOnlyASteadyLogShortensTheElectionTimeout(t *testing.T) {
 			g.world.Resume(leader.name)
 		}
 		stopLoad := g.startLoad(20 * time.Millisecond)
-		g.world.RunFor(5 * time.Second)
+		g.world.RunFor(12 * time.Second)
 		pauseAfterAppend(650 * time.Millisecond)
 		stopLoad()
 		// A short stall announces the longer ones of an overload.
 		stopLoad = g.startBusyLoad()
-		g.world.RunFor(5 * time.Second)
+		g.world.RunFor(12 * time.Second)
 		for _, duration := range []time.Duration{400 * time.Millisecond, 650 * time.Millisecond, 650 * time.Millisecond} {
 			pauseAfterAppend(duration)
 			g.world.RunFor(2 * time.Second)
 		}
-		g.world.RunFor(5*time.Second + time.Duration(seed)*37*time.Millisecond)
+		g.world.RunFor(12*time.Second + time.Duration(seed)*37*time.Millisecond)
 		stopLoad()
 		if g.world.RunFor(2 * time.Second); g.findLeader() != leader || leader.hardState.Term != term {
+			t.Fatalf("the term has changed from %d to %d", term, leader.hardState.Term)
+		}
+	})
+}
+
+func TestFollowersThatStallThemselvesKeepTheLongTimeout(t *testing.T) {
+	runSeeds(t, 8, func(t *testing.T, seed uint64) {
+		g := newTestGroup(t, seed, 5, useLowBusyRate)
+		leader := g.waitForLeader()
+		defer g.startBusyLoad()()
+		g.world.RunFor(12 * time.Second)
+		term, lastIndex := leader.hardState.Term, leader.log.last.index
+		g.waitUntil("append", time.Second, func() bool { return leader.log.last.index > lastIndex })
+		g.world.RunFor(2 * time.Millisecond)
+		for _, replica := range g.replicas {
+			g.world.Pause(replica.name)
+		}
+		g.world.RunFor(640 * time.Millisecond)
+		for _, follower := range g.getOthers(leader) {
+			g.world.Resume(follower.name)
+		}
+		g.world.RunFor(40 * time.Millisecond)
+		g.world.Resume(leader.name)
+		if g.world.RunFor(2 * time.Second); leader.hardState.Term != term {
 			t.Fatalf("the term has changed from %d to %d", term, leader.hardState.Term)
 		}
 	})
