@@ -1,5 +1,7 @@
 # Retry state per lane, not per message
 
+This is the logic up to rules version 3. `routing-by-link-state.md` has its successor.
+
 ## Problem
 
 A source holds up to 3.5 million unsettled messages, and memory must not grow with them. It must notice a dead or lying hub

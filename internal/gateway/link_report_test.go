@@ -363,3 +363,16 @@ func TestOnlyMessagesThatASlowLinkWouldLetExpireAreResent(t *testing.T) {
 	expectEqual(t, "the count of decided messages with a short timeout", countDecided(urgent), len(urgent))
 	expectAtMost(t, "the count of the others", uint64(countDecided(other)), 1) // a probe
 }
+
+func TestSlowAlternatePathGetsResendsAtTheBaseRate(t *testing.T) {
+	for fault, isComplete := range map[ir.LinkFault]bool{0: true, ir.LinkSlow: false} {
+		t.Run(fault.String(), func(t *testing.T) {
+			f := newTwinHubFixture(t)
+			f.hub.IsDown = true
+			f.reportLink("alpha", "bypass", fault, 0)
+			f.alpha.Send(4000, newSend(gamma))
+			f.Run(gatewaytest.ReportDelay + 2*ir.Second)
+			expectEqual(t, "whether all messages are resent", f.countRetries() >= 4000, isComplete)
+		})
+	}
+}

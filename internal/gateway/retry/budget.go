@@ -53,13 +53,13 @@ func (s *Scheduler) getRerouteRate() quota.RateLimit {
 func (s *Scheduler) hasTokens(owner string, f *flight) bool {
 	budget, now := &s.state.Budget, s.block.Time
 	return budget.Credits[owner] > 0 || budget.Base.HasTokens(owner, now, baseRate) ||
-		f.State == stateHeld && budget.Reroutes.HasTokens(owner, now, s.getRerouteRate())
+		f.HasRerouteRate && budget.Reroutes.HasTokens(owner, now, s.getRerouteRate())
 }
 
 // takeTokens charges owner for the resend of message, which is in f.
 func (s *Scheduler) takeTokens(owner string, f *flight, message *backlog.Message) {
 	switch budget, now, cost := &s.state.Budget, s.block.Time, getResendCost(message); {
-	case f.State == stateHeld && budget.Reroutes.HasTokens(owner, now, s.getRerouteRate()):
+	case f.HasRerouteRate && budget.Reroutes.HasTokens(owner, now, s.getRerouteRate()):
 		budget.Reroutes.TakeTokens(owner, cost, now, s.getRerouteRate())
 	case budget.Base.HasTokens(owner, now, baseRate):
 		budget.Base.TakeTokens(owner, cost, now, baseRate)

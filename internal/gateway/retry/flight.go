@@ -46,6 +46,8 @@ type flight struct {
 	Sequences seqset.Set
 	// HasBetterRoute is set in stateHeld and stateOverdue if ResendRoute has a better condition than the flight's path.
 	HasBetterRoute bool `json:",omitempty"`
+	// HasRerouteRate is set in stateHeld while ResendRoute works. A path that falls behind thus slows the resend.
+	HasRerouteRate bool `json:",omitempty"`
 	// Next is the lowest sequence that may still arrive over ResendRoute before its deadline.
 	Next uint64 `json:",omitempty"`
 }
