@@ -34,6 +34,9 @@ long timeout. The gap is now 330 ms, and the timeout 500 ms with a heartbeat at 
 They also needed only 512 KiB/s for 3 s. A test of overload then saw an election at a load average of 110. Its leader had been silent for at least 0.9 s, so the short timeout may not have been
 the cause, but a starved machine must not cause elections: the conditions are now stricter, and a follower's own lateness counts.
 
+With the final conditions, at 10,000 messages/s and the seeds 1 to 3, a pause gave 719, 717 and 2,091 ms, and a partition 635, 828 and 1,842 ms. The third seed misses the target: its busiest
+transit ledger is no hub, and keeps the long timeout because of its finality delay.
+
 ## A leader that seldom runs
 
 Its heartbeat timer is late by more than an interval at every tick. After five such ticks it hands over: 3.0 s in `leader-intermittent`. If every member is short of CPU a handover does not help, so a

@@ -33,6 +33,20 @@ In virtual time, without load:
 
 The CPU time was not measured.
 
+## With the sources' new logic
+
+The scenarios at 3,000 messages/s on 8 or 14 ledgers, with windows of 5 to 20 s, on a shared machine:
+
+| Scenario | Result |
+|---|---|
+| `hub-failover` | New unordered messages had a p99 of 151, 169 and 1,839 ms. The last run waited in the stage `commit`, while the load average rose to 263. Earlier messages arrived at most 4.7 s after one floor. The former logic gave 35,940 ms and 40 s, on 8 ledgers |
+| `hub-lossy` | 172, 155 and 176 ms from 15 s on |
+| `hub-limited` | 160, 171 and 545 ms. The last run shared the time of that load average |
+| `deadlines-outage` | At first 2 avoidable expiries and 2,126 ms on other paths. After both fixes below, 0 and 158 ms |
+| `deadlines-long-outage` | At first 67 avoidable expiries, with an outage of 100 s. After the fixes 22, with one of 70 s. The one examined was addressed to the hub, whose links drain at 2.7 times their load |
+
+The fixes: a timeout that a report explains counts against no link, and messages that a slow link would let expire are resent around it.
+
 ## Wrong guesses
 
 - The first report had one flag for "stopped or late". A short CPU makes every link late, so that would have made every source resend. A slow link now only steers new messages.
