@@ -82,13 +82,17 @@ func (d *destination) countExecutions(id ir.MessageID) (count int) {
 func TestGatewayRefusesAttacksAndExecutesTheGenuineMessageOnce(t *testing.T) {
 	for _, hopCount := range []int{2, 4} {
 		for _, attack := range forge.ListAttacks() {
-			t.Run(fmt.Sprintf("%s/%d_hops", attack.Name, hopCount), func(t *testing.T) { checkAttack(t, attack, hopCount) })
+			name := fmt.Sprintf("%s/%d_hops", attack.Name, hopCount)
+			t.Run(name+"/linked", func(t *testing.T) { checkAttack(t, forgetest.NewWithRulesV4(t), attack, hopCount) })
+			if !attack.NeedsLinks {
+				t.Run(name+"/unlinked", func(t *testing.T) { checkAttack(t, forgetest.New(t), attack, hopCount) })
+			}
 		}
 	}
 }
 
-func checkAttack(t *testing.T, attack forge.Attack, hopCount int) {
-	n, message := forgetest.NewWithRulesV4(t), forgetest.NewMessage(hopCount)
+func checkAttack(t *testing.T, n *forgetest.Network, attack forge.Attack, hopCount int) {
+	message := forgetest.NewMessage(hopCount)
 	n.Rotate(0, "b-validator", "d-attestor")
 	material, id := n.NewMaterial(message), message.Header.ID
 	d := openDestination(n, id.Destination, material.Genuine.Checkpoint.Time)
