@@ -6,7 +6,7 @@ The README lists the bugs that have been shown. This page has the reasons for th
 
 | Bug | Found by | Why it stays |
 |---|---|---|
-| A saturated leader keeps leading, and each new leader starts a snapshot anew | A run on several machines | A handover for lag would circulate while every machine is saturated. Replicas store their states at different indices, so their snapshots differ. No fix was tried |
+| A saturated leader keeps leading | A run on several machines | A handover for lag would circulate while every machine is saturated. No fix was tried |
 | Messages wait for a failed or slow migration | A model tester (the operator's tools) | Version 1 cannot run a message of version 2, so the sender would have to stay at version 1 until every ledger has migrated. That needs a second revision, and lets one dead ledger block all upgrades. It would not close the case either: a write between the two revisions is converted too, and can still fail the migration. Argued, not built |
 | One unsettled message retains later digests | The notes of ea271bc | A destination knows only the source's watermark. Releasing above it makes the outcome of a message unknown if its acknowledgement was lost, and leaves an ordered message without its predecessor's digest. A safe release needs a new statement with the unsettled messages and their predecessors. The cost is 36 bytes per message until the stuck one settles |
 | The sets of failed sequences only grow | A model tester, by reading | They are the replay state and answer `status` for any old ID. Without an entry, a failed message would read as executed. With 1% of 4 million messages failing, each takes under 3 bytes |

@@ -142,11 +142,16 @@ func (i *Injector) DegradeLedger(ctx context.Context, ledger string, lossRate fl
 		return nil, err
 	}
 	replicas := i.listReplicas(id)
-	value, err := json.Marshal(netdir.Degradation{LossRate: lossRate, BytesPerSecond: bytesPerSecond, ExemptPeers: replicas})
+	return i.Degrade(ctx, replicas, netdir.Degradation{LossRate: lossRate, BytesPerSecond: bytesPerSecond, ExemptPeers: replicas})
+}
+
+// Degrade applies degradation to the frames that processes receive.
+func (i *Injector) Degrade(ctx context.Context, processes []string, degradation netdir.Degradation) (*Fault, error) {
+	value, err := json.Marshal(degradation)
 	if err != nil {
 		return nil, err
 	}
-	return i.startFileFault(ctx, "degrade", replicas, i.directory.GetDegradationPath, string(value))
+	return i.startFileFault(ctx, "degrade", processes, i.directory.GetDegradationPath, string(value))
 }
 
 // startFileFault writes value to one fault file of each process. Undo removes the files.

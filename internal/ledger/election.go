@@ -180,7 +180,7 @@ func (r *Replica) handleLeaderChange(leaderID uint64) {
 func (r *Replica) stopLeading() {
 	r.clock.isMedian, r.clock.refusedStep = false, 0
 	for _, peer := range r.peers {
-		r.abortUpload(peer)
+		r.stopUpload(peer)
 		peer.follower = followerState{}
 	}
 	r.certifier.publications = nil
@@ -199,6 +199,7 @@ func (r *Replica) handleHeartbeatTimer() {
 			activeCount++
 		}
 		r.checkUpload(peer)
+		r.reportCatchUp(peer)
 	}
 	if activeCount < r.majority {
 		// The first check clears Raft's activity flags, so that the second one fails.

@@ -52,6 +52,8 @@ const (
 	frameOriginalsPresent
 	// frameRoster has the names of a leader's subscribers.
 	frameRoster
+	// frameCatchUp has a catchUpReport.
+	frameCatchUp
 )
 
 // member is a replica's view of a member of its ledger.
@@ -81,6 +83,7 @@ type member struct {
 	// verifiedKey is the validator key under which a signature of the member was last verified.
 	verifiedKey ir.PublicKey
 	follower    followerState
+	catchUp     catchUp
 }
 
 // followerState is what a leader tracks per follower during one term.
@@ -222,6 +225,8 @@ func (r *Replica) receivePeerFrame(peer *member, frame []byte) error {
 		err = r.receiveRestore(reader)
 	case kind == frameOriginalsPresent:
 		err = r.receiveOriginalsPresent(reader)
+	case kind == frameCatchUp:
+		err = r.receiveCatchUp(peer, reader)
 	case kind == frameRoster:
 		err = r.receiveRoster(peer, reader)
 	case kind == frameRunning:
@@ -262,7 +267,7 @@ func (r *Replica) handleNewIncarnation(peer *member, incarnation uint64) {
 	peer.indexBeforeRestart, peer.hasLostData = 0, false
 	if r.node != nil && r.leader == r.self {
 		peer.indexBeforeRestart = r.node.Status().Progress[peer.getRaftID()].Match
-		r.abortUpload(peer)
+		r.discardUpload(peer)
 		peer.follower = followerState{silentTickCount: peer.follower.silentTickCount}
 		r.resetProgress(peer)
 	}

@@ -299,6 +299,9 @@ func (r *Replica) discardSession() {
 	r.node = nil
 	r.stopLeading()
 	r.abortDownload()
+	for _, peer := range r.peers {
+		r.releaseCatchUp(peer)
+	}
 	discarded := r.session
 	r.session = session{applied: r.applied, hardState: r.hardState}
 	err := r.newUnavailableError("is stopping or reloading its state")

@@ -91,6 +91,8 @@ type Status struct {
 	OwnClockOffset ir.Duration
 	// RecoveryWait is empty unless Recovering is set.
 	RecoveryWait RecoveryWait
+	// SnapshotBytes is the received part of a snapshot that is not installed yet.
+	SnapshotBytes uint64
 	// SilentPeers names the members that do not answer this recovering replica's poll.
 	SilentPeers []string
 	// AcceptsRevisions is set on a waiting leader that takes the revisions of another ledger's restore.
@@ -125,6 +127,9 @@ func (r *Replica) GetStatus() Status {
 		status.ForwardedAgents = r.listForwardedAgents()
 	case r.leader == nil:
 		status.Role = RoleCandidate
+	}
+	if r.download != nil {
+		status.SnapshotBytes = r.download.offset
 	}
 	if r.leader != nil {
 		status.LeaderName = r.leader.name

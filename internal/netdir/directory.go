@@ -18,6 +18,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/fallowmere/hopgate/internal/atomicfile"
 	"github.com/fallowmere/hopgate/ir"
@@ -94,6 +95,8 @@ func (d Directory) GetDegradationPath(name string) string { return d.join("run",
 type Degradation struct {
 	// LossRate is the probability that a frame is dropped.
 	LossRate float64 `json:"loss_rate,omitempty"`
+	// Delay is added to each frame.
+	Delay time.Duration `json:"delay_ns,omitempty"`
 	// BytesPerSecond is 0 for no limit.
 	BytesPerSecond int      `json:"bytes_per_second,omitempty"`
 	ExemptPeers    []string `json:"exempt_peers,omitempty"`

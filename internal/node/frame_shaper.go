@@ -12,7 +12,7 @@ import (
 // maxShapedBytes bounds the waiting frames of one sender, as its transport's queue would.
 const maxShapedBytes = 2 * actor.MaxFrameSize
 
-// frameShaper injects the loss and the bandwidth of a netdir.Degradation into the frames that a process receives.
+// frameShaper injects the loss, the delay and the bandwidth of a netdir.Degradation into the frames that a process receives.
 // The senders share the bandwidth equally, as TCP connections do.
 type frameShaper struct {
 	actor.Actor
@@ -29,6 +29,15 @@ type shapedQueue struct {
 	byteCount, credit int
 }
 
+// deliverFrame passes a frame on after the delay. Once that has ended, later frames may overtake it.
+func (s *frameShaper) deliverFrame(from string, frame []byte) {
+	if delay := s.degradation.Load().Delay; delay > 0 {
+		s.env.After(delay, func() { s.Actor.Receive(from, frame) })
+	} else {
+		s.Actor.Receive(from, frame)
+	}
+}
+
 func (s *frameShaper) Receive(from string, frame []byte) {
 	degradation := s.degradation.Load()
 	index := slices.IndexFunc(s.queues, func(queue *shapedQueue) bool { return queue.sender == from })
@@ -37,7 +46,7 @@ func (s *frameShaper) Receive(from string, frame []byte) {
 		s.Actor.Receive(from, frame)
 	case degradation.LossRate > 0 && s.env.Random().Float64() < degradation.LossRate:
 	case index < 0 && degradation.BytesPerSecond == 0:
-		s.Actor.Receive(from, frame)
+		s.deliverFrame(from, frame)
 	case index < 0:
 		if s.queues = append(s.queues, &shapedQueue{sender: from, frames: [][]byte{frame}, byteCount: len(frame)}); len(s.queues) == 1 {
 			s.scheduleTransfer()
@@ -65,7 +74,7 @@ func (s *frameShaper) scheduleTransfer() {
 			for len(queue.frames) > 0 && len(queue.frames[0]) <= queue.credit {
 				frame := queue.frames[0]
 				queue.frames, queue.byteCount, queue.credit = queue.frames[1:], queue.byteCount-len(frame), queue.credit-len(frame)
-				s.Actor.Receive(queue.sender, frame)
+				s.deliverFrame(queue.sender, frame)
 			}
 		}
 		if s.queues = slices.DeleteFunc(s.queues, func(queue *shapedQueue) bool { return len(queue.frames) == 0 }); len(s.queues) > 0 {

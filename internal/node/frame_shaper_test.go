@@ -47,4 +47,10 @@ func TestFrameShaperLimitsAndDropsTheFramesOfOtherLedgers(t *testing.T) {
 	if offerFrames(netdir.Degradation{LossRate: 0.5}, frameCounts); counts["heavy"] < 450_000 || counts["heavy"] > 550_000 {
 		t.Errorf("%d of 1,000,000 bytes arrived, expected about half", counts["heavy"])
 	}
+	clear(counts)
+	offerFrames(netdir.Degradation{Delay: 1500 * time.Millisecond}, frameCounts)
+	earlyBytes := counts["heavy"]
+	if world.RunFor(time.Second); earlyBytes != 0 || counts["heavy"] != 1_000_000 {
+		t.Errorf("%d bytes arrived before the delay and %d after it, expected 0 and 1,000,000", earlyBytes, counts["heavy"])
+	}
 }

@@ -24,7 +24,8 @@ type options struct {
 	basePort, coreCount         int
 	seed                        uint64
 	peakRate, rate, capacity    float64
-	diskRate                    int
+	diskRate, linkRate          int
+	stateBytes                  int
 	window, warmup              time.Duration
 	duration, recovery          time.Duration
 	drainTimeout                time.Duration
@@ -62,6 +63,9 @@ var scenarios = map[string]func(*run){
 	"hub-lossy":             func(r *run) { runDegradedHub(r, 0.5, 0) },
 	"hub-limited":           func(r *run) { runDegradedHub(r, 0, int(1e6*r.peakRate/referencePeakRate)) },
 	"leader-intermittent":   runIntermittentLeader,
+
+	"replica-catch-up":          func(r *run) { runReplicaCatchUp(r, false) },
+	"replica-catch-up-failover": func(r *run) { runReplicaCatchUp(r, true) },
 
 	"overload-cpu":  runCPUOverload,
 	"overload-disk": runDiskOverload,
@@ -101,6 +105,8 @@ func parseFlags() (o options, names []string) {
 	flag.Float64Var(&o.capacity, "capacity", 0, "messages per second that the network can carry (default: measured)")
 	flag.IntVar(&o.coreCount, "cores", 0, "cores of the processes whose CPU a scenario limits")
 	flag.IntVar(&o.diskRate, "disk-rate", 0, "bytes per second that each replica can write in overload-disk")
+	flag.IntVar(&o.linkRate, "link-rate", 0, "bytes per second that the wiped replica can receive in replica-catch-up")
+	flag.IntVar(&o.stateBytes, "state-bytes", 0, "size of the ledger's state in replica-catch-up")
 	flag.DurationVar(&o.window, "window", 0, "challenge window")
 	flag.DurationVar(&o.warmup, "warmup", 0, "load before the measured phase")
 	flag.DurationVar(&o.duration, "duration", 0, "length of the measured phase: the fault, overload or workload")
@@ -116,7 +122,7 @@ func parseFlags() (o options, names []string) {
 	isUnknown := func(name string) bool { return scenarios[name] == nil }
 	if flag.NArg() == 0 || slices.ContainsFunc(flag.Args(), isUnknown) || o.runCount < 1 || !(o.peakRate > 0) ||
 		!(min(o.rate, o.capacity) >= 0) || min(o.window, o.warmup, o.duration, o.recovery) < 0 ||
-		min(o.coreCount, o.diskRate) < 0 || o.ledgerCount != 0 && o.ledgerCount < 6 {
+		min(o.coreCount, o.diskRate, o.linkRate, o.stateBytes) < 0 || o.ledgerCount != 0 && o.ledgerCount < 6 {
 		flag.Usage()
 		os.Exit(2)
 	}

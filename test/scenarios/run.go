@@ -38,6 +38,9 @@ type run struct {
 	ctx  context.Context
 	name string
 
+	// fixedTopology, if set, replaces the reference or generated topology, and fixedFlows its flows.
+	fixedTopology *topology.Topology
+	fixedFlows    []topology.Flow
 	// editTopology, if set, changes the topology of each network.
 	editTopology  func(*topology.Topology, []topology.Flow)
 	eventBytes    int
@@ -109,6 +112,9 @@ func (r *run) startNetwork() {
 	described, flows := requireValue(topology.GetPreset("fallowmere")), []topology.Flow(nil)
 	if r.ledgerCount > 0 {
 		described, flows = generateTopology(r.ledgerCount, r.seed)
+	}
+	if r.fixedTopology != nil {
+		described, flows = r.fixedTopology, r.fixedFlows
 	}
 	if r.editTopology != nil {
 		r.editTopology(described, flows)
