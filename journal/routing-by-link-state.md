@@ -42,6 +42,8 @@ Only the chosen ones were built, unless a figure is given.
   and a suspected link is left only for the same floor.
 - **The 8 s for a congested path** let messages with a timeout of 10 s expire beside a working hub. It is at most an eighth of the timeout.
 - **A deferral notice stopped the timeout of a lost cancellation.** I found that by reading, not by the simulator.
+- **A run of the reference network without a fault had 25,000 retries.** The timeout allowed 2 s for the acknowledgement, but a destination that only receives has interim blocks alone, and reads that timer a finality delay late.
+  It showed only with interim blocks, which the lock-step tests have off by default. The timeout now has that delay. A regular block after each delivery would keep the shorter timeout, at a certificate each.
 - I planned reports that are repeated and expire. The leaders log each change once instead, so an answered probe refutes a stop without clearing it.
 
 ## Figures

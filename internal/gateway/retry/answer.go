@@ -62,7 +62,7 @@ func (s *Scheduler) RecordExpiry(stream *Stream, message *backlog.Message, deadl
 	path, sentAt := message.First.Path, message.First.Time
 	timeout := deadline.Sub(sentAt)
 	if timeout < routing.GetFloor(s.block.Registry, path)+minExpirySlack || s.summarizeLinks(path).stoppedAt != 0 ||
-		s.getOutageDelay(path, sentAt) > 0 || timeout > s.GetRoundTrip(stream, path)+maxCongestionDelay {
+		s.getOutageDelay(path, sentAt) > 0 || timeout > s.GetRoundTrip(path)+maxCongestionDelay {
 		return
 	}
 	if record := stream.openPath(path); record.AnsweredThrough < sentAt {
@@ -80,7 +80,7 @@ func (s *Scheduler) FinishAnswer(stream *Stream, answer Answer) {
 	if record.Condition == conditionDown {
 		stream.setCondition(record, conditionDegraded)
 	}
-	if now.Sub(record.AnsweredThrough) <= s.GetRoundTrip(stream, answer.Path)-streamrules.AcknowledgementInterval {
+	if now.Sub(record.AnsweredThrough) <= s.GetRoundTrip(answer.Path)-streamrules.AcknowledgementInterval {
 		s.restorePath(stream, record)
 	}
 	isReportedStopped := s.summarizeLinks(answer.Path).stoppedAt != 0

@@ -60,8 +60,8 @@ func (s *Scheduler) checkGroup(stream *Stream, group *Group) {
 
 // getTimeout returns the time from an attempt of the group over path at sentAt until it is overdue. What the reports
 // and the block intervals add is limited, so that the group's deadlines leave time for another attempt.
-func (s *Scheduler) getTimeout(stream *Stream, group *Group, path ir.Path, sentAt ir.Time) ir.Duration {
-	timeout := s.GetRoundTrip(stream, path)
+func (s *Scheduler) getTimeout(group *Group, path ir.Path, sentAt ir.Time) ir.Duration {
+	timeout := s.GetRoundTrip(path)
 	if group.Expiry.MinTimeout < 4*timeout {
 		timeout -= 2 * s.sumBlockIntervals(path)
 	}
@@ -72,7 +72,7 @@ func (s *Scheduler) getTimeout(stream *Stream, group *Group, path ir.Path, sentA
 func (s *Scheduler) checkTimeout(stream *Stream, group *Group, f *flight) (wake ir.Time) {
 	now, path := s.block.Time, f.Attempt.Path
 	sentAt := stream.getSentTime(f, f.Sequences.Minimum())
-	timeout := s.getTimeout(stream, group, path, sentAt)
+	timeout := s.getTimeout(group, path, sentAt)
 	if due := sentAt.Add(timeout); due > now {
 		return due
 	}
@@ -118,7 +118,7 @@ func (s *Scheduler) applyPathCondition(stream *Stream, group *Group, f *flight) 
 	path, route := f.Attempt.Path, group.Route
 	if path != route.Path && group.NoPath == nil && s.getCondition(stream, route.Path) == conditionWorking {
 		// An attempt that arrives after the outcome of a new one would delay its successors on an ordered channel.
-		lead := routing.GetFloor(s.block.Registry, path) - route.Floor - s.GetRoundTrip(stream, route.Path)
+		lead := routing.GetFloor(s.block.Registry, path) - route.Floor - s.GetRoundTrip(route.Path)
 		s.moveByTime(stream, group, f, s.block.Time.Add(1-lead), ir.Never, stateQueued)
 	}
 	// Delay alone causes a resend only if it would let the messages expire, and the group's route would not.
@@ -169,7 +169,7 @@ func (s *Scheduler) selectResendRoute(stream *Stream, group *Group) (wake ir.Tim
 		f.HasRerouteRate = f.State == stateHeld && current == conditionWorking
 		f.HasBetterRoute = (f.State == stateHeld || f.State == stateOverdue) && current < s.getCondition(stream, f.Attempt.Path)
 		if record := stream.findPath(route.Path); f.HasBetterRoute && f.State == stateOverdue && current != conditionWorking &&
-			s.hasRecentAnswer(stream, record) {
+			s.hasRecentAnswer(record) {
 			// The route answers late, so the cause may be common to both paths, and the silent one no slower.
 			lag := min(record.AnsweredAt.Sub(record.AnsweredThrough), group.Expiry.MinTimeout/8)
 			if at := stream.getSentTime(f, f.Sequences.Minimum()).Add(2 * lag); at > s.block.Time {

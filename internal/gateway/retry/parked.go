@@ -102,7 +102,7 @@ func (s *Scheduler) checkParked(stream *Stream, group *Group) (wake ir.Time) {
 	parked.RoundAt = cmp.Or(parked.RoundAt, now)
 	hasFreeQuota := stream.ProgressAt >= parked.RoundAt && group.hasFlight(stateDropped)
 	isAcknowledgementLost := isSampleSettled && parked.ProgressAt < parked.RoundAt
-	getInterval := func() ir.Duration { return s.GetRoundTrip(stream, group.Route.Path) + getBackoff(parked.RoundCount) }
+	getInterval := func() ir.Duration { return s.GetRoundTrip(group.Route.Path) + getBackoff(parked.RoundCount) }
 	interval := getInterval()
 	if hasFreeQuota || isAcknowledgementLost {
 		interval = minRoundInterval

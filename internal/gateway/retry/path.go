@@ -83,12 +83,21 @@ func (stream *Stream) openPath(path ir.Path) *pathRecord {
 	return record
 }
 
-// GetRoundTrip returns the block time from an attempt of stream over path until it is overdue.
-func (s *Scheduler) GetRoundTrip(stream *Stream, path ir.Path) ir.Duration {
+// GetRoundTrip returns the block time from an attempt over path until it is overdue.
+func (s *Scheduler) GetRoundTrip(path ir.Path) ir.Duration {
 	floor := routing.GetFloor(s.block.Registry, path)
-	ends := s.block.Ledger.FinalityDelay + s.block.Registry.GetLedger(stream.id.Destination).FinalityDelay
+	finalityDelay := s.block.Registry.GetProfile(path[path.Len()-1]).To.FinalityDelay
 	slack := OverdueSlack + overdueSlackPerHop*ir.Duration(path.Len()) + floor/20
-	return 2*(floor+s.sumBlockIntervals(path)) - ends + streamrules.AcknowledgementInterval + slack
+	return 2*(floor+s.sumBlockIntervals(path)) - s.block.Ledger.FinalityDelay - finalityDelay +
+		getAcknowledgementDelay(finalityDelay) + slack
+}
+
+// getAcknowledgementDelay returns the most block time from an attempt's arrival at a destination with finalityDelay to
+// its acknowledgement. A destination that only receives has no regular block until its leader reads the timer, and that
+// requires the finality of its last regular block, which may follow the arrival by less than the interval.
+func getAcknowledgementDelay(finalityDelay ir.Duration) ir.Duration {
+	const interval = streamrules.AcknowledgementInterval
+	return max(interval, min(interval, finalityDelay)+finalityDelay)
 }
 
 // sumBlockIntervals adds up the configured block intervals of the ledgers on path. The slack covers the default ones.
@@ -101,20 +110,20 @@ func (s *Scheduler) sumBlockIntervals(path ir.Path) ir.Duration {
 }
 
 // hasRecentAnswer reports whether record, which may be nil, has an acknowledgement within its path's round trip.
-func (s *Scheduler) hasRecentAnswer(stream *Stream, record *pathRecord) bool {
-	return record != nil && s.block.Time.Sub(record.AnsweredAt) <= s.GetRoundTrip(stream, record.Path)
+func (s *Scheduler) hasRecentAnswer(record *pathRecord) bool {
+	return record != nil && s.block.Time.Sub(record.AnsweredAt) <= s.GetRoundTrip(record.Path)
 }
 
 // getCondition returns the condition of path by both the table and the stream's record.
 func (s *Scheduler) getCondition(stream *Stream, path ir.Path) condition {
-	return s.combineConditions(stream, s.summarizeLinks(path), stream.findPath(path))
+	return s.combineConditions(s.summarizeLinks(path), stream.findPath(path))
 }
 
-func (s *Scheduler) combineConditions(stream *Stream, links linkSummary, record *pathRecord) condition {
+func (s *Scheduler) combineConditions(links linkSummary, record *pathRecord) condition {
 	switch {
 	case record == nil:
 		return links.condition
-	case links.stoppedAt != 0 && record.AnsweredThrough > links.stoppedAt && s.hasRecentAnswer(stream, record):
+	case links.stoppedAt != 0 && record.AnsweredThrough > links.stoppedAt && s.hasRecentAnswer(record):
 		return max(record.Condition, conditionDegraded) // The report of the stop is false.
 	}
 	return max(record.Condition, links.condition)

@@ -113,7 +113,7 @@ func (s *Scheduler) searchPaths(stream *Stream, group *Group, sequence uint64) {
 	case group.Detour != routing.Route{}:
 		maxFloor = group.Detour.Floor - 1
 	case !isUsable:
-	case failedCount < 2 || group.OverdueSince == 0 || s.hasRecentAnswer(stream, stream.findPath(routePath)):
+	case failedCount < 2 || group.OverdueSince == 0 || s.hasRecentAnswer(stream.findPath(routePath)):
 		return
 	default:
 		maxFloor = group.Route.Floor + nearFloorMargin

@@ -61,17 +61,17 @@ func (s *Scheduler) makeRequestedAttempts(stream *Stream, group *Group) {
 		group.closeFlights()
 		attempt, _ := stream.messages.MakeRequestedAttempt(group.Owner, sequence, cmp.Or(request.Path, group.Route.Path)) // a refused attempt counts as lost
 		if f.State == stateStored || f.State == stateDropped {
-			s.trackRequestedAttempt(stream, group, f, sequence, attempt)
+			s.trackRequestedAttempt(group, f, sequence, attempt)
 		}
 	}
 }
 
 // trackRequestedAttempt moves sequence from f to the flight of the block's requested attempts over the path of attempt.
-func (s *Scheduler) trackRequestedAttempt(stream *Stream, group *Group, f *flight, sequence uint64, attempt inspect.AttemptStatus) {
+func (s *Scheduler) trackRequestedAttempt(group *Group, f *flight, sequence uint64, attempt inspect.AttemptStatus) {
 	last := group.Flights[len(group.Flights)-1]
 	if last.State != stateSent || last.Attempt.Path != attempt.Path || last.StartedAt != s.block.Time {
 		last = &flight{Attempt: attempt, StartedAt: s.block.Time}
-		s.addSentFlight(stream, group, last)
+		s.addSentFlight(group, last)
 	}
 	last.Attempt = attempt
 	last.Sequences.Add(sequence)

@@ -110,9 +110,9 @@ func (s *Scheduler) resendNext(c *resendCandidate) bool {
 		c.flight.Next = c.message.Sequence + 1
 		return true
 	}
-	record, roundTrip := c.stream.findPath(route.Path), s.GetRoundTrip(c.stream, route.Path)
+	record, roundTrip := c.stream.findPath(route.Path), s.GetRoundTrip(route.Path)
 	if c.flight.State != stateHeld && roundTrip <= maxWindowRoundTrip && c.latestTime.Sub(now) > roundTrip+OverdueSlack &&
-		!s.hasRecentAnswer(c.stream, record) {
+		!s.hasRecentAnswer(record) {
 		window := &c.group.Window
 		if window.Path != route.Path || now.Sub(window.StartedAt) > 2*roundTrip {
 			*window = resendWindow{Path: route.Path, StartedAt: now}
@@ -184,7 +184,7 @@ func (s *Scheduler) findWaitingMessage(
 
 // resendMessage makes an attempt of message, which is in f, and reports whether the outbox took it.
 func (s *Scheduler) resendMessage(stream *Stream, group *Group, f *flight, message *backlog.Message, path ir.Path) bool {
-	next := s.findOpenFlight(stream, group, path, f.Attempt.Number)
+	next := s.findOpenFlight(group, path, f.Attempt.Number)
 	isNew := next == nil
 	if isNew {
 		next = &flight{Attempt: stream.messages.StartAttempt(path), StartedAt: s.block.Time, IsOpen: true}
@@ -199,7 +199,7 @@ func (s *Scheduler) resendMessage(stream *Stream, group *Group, f *flight, messa
 	}
 	s.takeTokens(group.Owner, f, message)
 	if next.Attempt = attempt; isNew {
-		s.addSentFlight(stream, group, next)
+		s.addSentFlight(group, next)
 	}
 	next.Sequences.Add(message.Sequence)
 	group.removeFromFlight(f, message.Sequence)
@@ -207,18 +207,18 @@ func (s *Scheduler) resendMessage(stream *Stream, group *Group, f *flight, messa
 }
 
 // addSentFlight adds f, whose attempt is of this block, to group and starts its timeout.
-func (s *Scheduler) addSentFlight(stream *Stream, group *Group, f *flight) {
+func (s *Scheduler) addSentFlight(group *Group, f *flight) {
 	group.Flights = append(group.Flights, f)
-	due := s.block.Time.Add(s.getTimeout(stream, group, f.Attempt.Path, s.block.Time))
+	due := s.block.Time.Add(s.getTimeout(group, f.Attempt.Path, s.block.Time))
 	group.CheckAt = min(group.CheckAt, s.block.ScheduleAt(due))
 }
 
 // findOpenFlight returns the flight that a resend over path may join after an attempt with lastNumber, or nil.
-func (s *Scheduler) findOpenFlight(stream *Stream, group *Group, path ir.Path, lastNumber uint64) *flight {
+func (s *Scheduler) findOpenFlight(group *Group, path ir.Path, lastNumber uint64) *flight {
 	for _, f := range slices.Backward(group.Flights) {
 		if f.IsOpen && f.Attempt.Path == path {
 			age := s.block.Time.Sub(f.StartedAt)
-			if f.Attempt.Number > lastNumber && (age == 0 || age <= s.GetRoundTrip(stream, path)/flightsPerRoundTrip) {
+			if f.Attempt.Number > lastNumber && (age == 0 || age <= s.GetRoundTrip(path)/flightsPerRoundTrip) {
 				return f
 			}
 			f.IsOpen = false

@@ -77,10 +77,10 @@ const penaltyConditionShift, penaltyFailureShift = 56, 1
 func (s *Scheduler) getPenalty(stream *Stream, path ir.Path) int {
 	s.block.Work.AddWork(block.StepWork * path.Len())
 	links, record := s.summarizeLinks(path), stream.findPath(path)
-	current := s.combineConditions(stream, links, record)
+	current := s.combineConditions(links, record)
 	penalty := int(current) << penaltyConditionShift
 	switch {
-	case current == conditionWorking && s.hasRecentAnswer(stream, record):
+	case current == conditionWorking && s.hasRecentAnswer(record):
 		penalty += links.failureCount << penaltyFailureShift
 	case current == conditionWorking:
 		penalty += links.failureCount<<penaltyFailureShift + 1

@@ -43,7 +43,7 @@ func (s *Scheduler) AddMessage(stream *Stream, group *Group, message *backlog.Me
 	case group.Detour != routing.Route{}: // The deadline may require the detour before the timeout.
 		group.CheckAt = min(group.CheckAt, s.block.ScheduleAt(now.Add(ir.Second)))
 	default:
-		group.CheckAt = min(group.CheckAt, s.block.ScheduleAt(now.Add(s.getTimeout(stream, group, message.First.Path, now))))
+		group.CheckAt = min(group.CheckAt, s.block.ScheduleAt(now.Add(s.getTimeout(group, message.First.Path, now))))
 	}
 	if group.Route != group.Preferred {
 		group.Probes.RoundCount = 0

@@ -134,8 +134,8 @@ func (s retryScheduler) applyOutcome(
 
 func (retryScheduler) removeMessage(g group, sequence uint64) { g.current.Remove(sequence) }
 
-func (s retryScheduler) getRoundTrip(stream *outStream, path ir.Path) ir.Duration {
-	return s.retry.GetRoundTrip(&stream.Retry, path)
+func (s retryScheduler) getRoundTrip(_ *outStream, path ir.Path) ir.Duration {
+	return s.retry.GetRoundTrip(path)
 }
 
 func (retryScheduler) describeMessage(g group, message *backlog.Message) (inspect.AttemptStatus, bool) {
