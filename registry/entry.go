@@ -77,11 +77,11 @@ func listEntryKeys(records *Records) (keys []EntryKey) {
 func (r *Registry) encodeEntry(key EntryKey) []byte {
 	switch key.kind {
 	case entryLedger:
-		if ledger := r.ledgers[ir.LedgerID(key.number)]; ledger != nil {
+		if ledger := r.ledgers.get(ir.LedgerID(key.number)); ledger != nil {
 			return wire.AppendBytes(wire.AppendBytes(key.encode(), ledger.Name), ledger.Validators)
 		}
 	case entryLink:
-		if profile := r.profiles[ir.LinkID(key.number)]; profile != nil {
+		if profile := r.profiles.get(ir.LinkID(key.number)); profile != nil {
 			return appendLink(key.encode(), profile.Link)
 		}
 	case entryApplication:

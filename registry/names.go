@@ -22,7 +22,7 @@ func CheckName(name string) error {
 
 // GetLedgerName returns the name of the ledger with id, or "#id" if it is unknown.
 func (r *Registry) GetLedgerName(id ir.LedgerID) string {
-	if ledger := r.ledgers[id]; ledger != nil {
+	if ledger := r.ledgers.get(id); ledger != nil {
 		return ledger.Name
 	}
 	return "#" + strconv.Itoa(int(id))

@@ -14,20 +14,23 @@ func (r *Registry) buildPartial(header *revisionHeader, proved *entries) *Regist
 	proved.addUnchanged(genesis, header.tree)
 	partial := &Registry{
 		network: r.network, genesis: genesis, revisionNumber: header.number, revisionDigest: header.digest,
-		ledgers: maps.Clone(r.ledgers), ledgersByName: maps.Clone(r.ledgersByName), applications: proved.applications,
-		keySets: map[string]*KeySet{}, profiles: map[ir.LinkID]*Profile{},
+		ledgers: r.ledgers.clone(), ledgersByName: maps.Clone(r.ledgersByName), applications: proved.applications,
+		keySets: map[string]*KeySet{},
 	}
 	for id, ledger := range proved.ledgers {
-		partial.ledgers[id], partial.ledgersByName[ledger.Name] = ledger, ledger
+		partial.ledgers.set(id, ledger)
+		partial.ledgersByName[ledger.Name] = ledger
 	}
 	for key, epoch := range proved.epochs {
 		partial.ensureKeySet(key.name).provedEpochs[key.number] = epoch
 	}
-	for _, ledger := range partial.ledgers {
-		partial.ensureKeySet(ledger.Validators)
+	for _, ledger := range partial.ledgers.listValues() {
+		if ledger != nil {
+			partial.ensureKeySet(ledger.Validators)
+		}
 	}
 	for _, link := range proved.links {
-		if partial.ledgers[link.Between[0]] == nil || partial.ledgers[link.Between[1]] == nil {
+		if partial.ledgers.get(link.Between[0]) == nil || partial.ledgers.get(link.Between[1]) == nil {
 			continue
 		}
 		for direction, names := range link.KeySets {
@@ -46,7 +49,7 @@ func (e *entries) addUnchanged(genesis *Registry, tree *treeNode) {
 		switch link := ir.LinkID(key.number); {
 		case key.kind == entryLedger || tree.findNode(key) != nil:
 		case key.kind == entryLink:
-			e.links[link] = genesis.profiles[link].Link
+			e.links[link] = genesis.profiles.get(link).Link
 		case key.kind == entryApplication:
 			e.applications[key.name] = genesis.applications[key.name]
 		default:

@@ -50,14 +50,14 @@ type Registry struct {
 	revisionNumber uint64
 	revisionDigest ir.Hash
 
-	ledgers       map[ir.LedgerID]*Ledger
+	ledgers       idMap[ir.LedgerID, *Ledger]
 	ledgersByName map[string]*Ledger
 	keySets       map[string]*KeySet
 	applications  map[string]*Application
 	clients       map[string]*Client
 	processes     map[string]*Process
-	profiles      map[ir.LinkID]*Profile
-	outbound      map[ir.LedgerID][]*Profile
+	profiles      idMap[ir.LinkID, *Profile]
+	outbound      idMap[ir.LedgerID, []*Profile]
 }
 
 // DecodeManifest decodes a manifest's JSON, which may start with a byte-order mark.
@@ -100,7 +100,7 @@ func (r *Registry) Genesis() *Registry { return cmp.Or(r.genesis, r) }
 func (r *Registry) Records() *Records { return &r.records }
 
 // GetLedger returns the ledger with id.
-func (r *Registry) GetLedger(id ir.LedgerID) *Ledger { return r.ledgers[id] }
+func (r *Registry) GetLedger(id ir.LedgerID) *Ledger { return r.ledgers.get(id) }
 
 // GetLedgerByName returns the ledger called name.
 func (r *Registry) GetLedgerByName(name string) *Ledger { return r.ledgersByName[name] }
@@ -110,7 +110,7 @@ func (r *Registry) GetKeySet(name string) *KeySet { return r.keySets[name] }
 
 // GetValidators returns the validators of the ledger with id. Its members are the replicas.
 func (r *Registry) GetValidators(id ir.LedgerID) *KeySet {
-	if ledger := r.ledgers[id]; ledger != nil {
+	if ledger := r.ledgers.get(id); ledger != nil {
 		return r.keySets[ledger.Validators]
 	}
 	return nil
@@ -135,15 +135,15 @@ func (r *Registry) GetGeneration(name string) uint32 {
 }
 
 // GetOutbound returns the profiles of the registered links out of ledger, removed ones included.
-func (r *Registry) GetOutbound(ledger ir.LedgerID) []*Profile { return r.outbound[ledger] }
+func (r *Registry) GetOutbound(ledger ir.LedgerID) []*Profile { return r.outbound.get(ledger) }
 
 // GetProfile returns the profile of a registered link, removed or not, or of a settlement link.
 func (r *Registry) GetProfile(link ir.LinkID) *Profile {
 	if !link.IsSettlement() {
-		return r.profiles[link]
+		return r.profiles.get(link)
 	}
 	fromID, toID := link.SettlementEnds()
-	from, to := r.ledgers[fromID], r.ledgers[toID]
+	from, to := r.ledgers.get(fromID), r.ledgers.get(toID)
 	if from == nil || to == nil || from == to || link != ir.GetSettlementLink(fromID, toID) {
 		return nil
 	}

@@ -104,7 +104,7 @@ func (r *Registry) CheckSignedTerm() *ir.Error {
 // GetSequencer returns the ledger that orders the next revision. It is the manifest's first until a move.
 func (r *Registry) GetSequencer() *Ledger {
 	if moved := r.records.Sequencer; moved != nil {
-		return r.ledgers[moved.Ledger]
+		return r.ledgers.get(moved.Ledger)
 	}
 	return &r.records.Ledgers[0]
 }

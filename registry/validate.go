@@ -41,8 +41,7 @@ func build(network ir.Hash, records Records) (*Registry, error) {
 		return nil, errors.New("network and operators are required")
 	}
 	r := &Registry{
-		network: network, records: records, ledgers: map[ir.LedgerID]*Ledger{},
-		profiles: map[ir.LinkID]*Profile{}, outbound: map[ir.LedgerID][]*Profile{},
+		network: network, records: records,
 	}
 	var errs [6]error
 	r.ledgersByName, errs[0] = indexByName("ledger", records.Ledgers, func(l *Ledger) string { return l.Name })
@@ -123,7 +122,7 @@ func (r *Registry) checkKeySet(keySet *KeySet) error {
 func (r *Registry) addLedger(ledger *Ledger) error {
 	validators := r.keySets[ledger.Validators]
 	switch {
-	case ledger.ID == 0 || ledger.ID > ir.MaxLedgerID || r.ledgers[ledger.ID] != nil:
+	case ledger.ID == 0 || ledger.ID > ir.MaxLedgerID || r.ledgers.get(ledger.ID) != nil:
 		return fmt.Errorf("ID %d is repeated or outside 1 to %d", ledger.ID, ir.MaxLedgerID)
 	case ledger.FinalityDelay < 0 || ledger.FinalityDelay > MaxFinalityDelay:
 		return fmt.Errorf("finality_delay_ms %d is outside 0 to %d", ledger.FinalityDelay, MaxFinalityDelay)
@@ -147,15 +146,15 @@ func (r *Registry) addLedger(ledger *Ledger) error {
 			return fmt.Errorf("validator epoch %d: threshold %d is not a majority of %d", index+1, epoch.Threshold, len(epoch.Keys))
 		}
 	}
-	r.ledgers[ledger.ID] = ledger
+	r.ledgers.set(ledger.ID, ledger)
 	return r.checkProcesses(ledger.Relayers)
 }
 
 func (r *Registry) addLink(link *Link) error {
 	switch {
-	case link.ID < 2 || link.ID&1 == 1 || link.ID.IsSettlement() || r.profiles[link.ID] != nil:
+	case link.ID < 2 || link.ID&1 == 1 || link.ID.IsSettlement() || r.profiles.get(link.ID) != nil:
 		return errors.New("ID is repeated, odd or out of range")
-	case r.ledgers[link.Between[0]] == nil || r.ledgers[link.Between[1]] == nil || link.Between[0] == link.Between[1]:
+	case r.ledgers.get(link.Between[0]) == nil || r.ledgers.get(link.Between[1]) == nil || link.Between[0] == link.Between[1]:
 		return fmt.Errorf("between %v does not name two different known ledgers", link.Between)
 	case link.ChallengeWindow < 0 || link.ChallengeWindow > MaxWindow:
 		return fmt.Errorf("challenge_window_ms %d is outside 0 to %d", link.ChallengeWindow, MaxWindow)
@@ -167,21 +166,21 @@ func (r *Registry) addLink(link *Link) error {
 			}
 		}
 		profile := r.addProfile(link, direction)
-		r.outbound[profile.From.ID] = append(r.outbound[profile.From.ID], profile)
+		r.outbound.set(profile.From.ID, append(r.GetOutbound(profile.From.ID), profile))
 	}
 	return CheckName(link.Protocol)
 }
 
 // addProfile indexes one direction of a link whose ledgers and key sets are known.
 func (r *Registry) addProfile(link *Link, direction int) *Profile {
-	from := r.ledgers[link.Between[direction]]
+	from := r.ledgers.get(link.Between[direction])
 	profile := &Profile{
-		ID: link.ID + ir.LinkID(direction), From: from, To: r.ledgers[link.Between[1-direction]], Link: link,
+		ID: link.ID + ir.LinkID(direction), From: from, To: r.ledgers.get(link.Between[1-direction]), Link: link,
 		Validators: r.keySets[from.Validators], KeySets: make(map[string]*KeySet, len(link.KeySets[direction])),
 	}
 	for role, name := range link.KeySets[direction] {
 		profile.KeySets[role] = r.keySets[name]
 	}
-	r.profiles[profile.ID] = profile
+	r.profiles.set(profile.ID, profile)
 	return profile
 }

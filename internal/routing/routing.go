@@ -138,8 +138,26 @@ type search struct {
 	allowPaused bool
 	maxFloor    ir.Duration
 	maxHops     int
-	distances   map[ir.LedgerID]int
+	distances   distanceTable
 	stepCount   int
+}
+
+// unreachable is the distance of a ledger that is too far from the destination to be on any path.
+const unreachable = ir.MaxHops
+
+// distanceTable has, by ledger ID, unreachable minus the hops to the destination. It grows with the IDs that it gets.
+type distanceTable []uint8
+
+func (t distanceTable) getDistance(id ir.LedgerID) int {
+	if int(id) >= len(t) {
+		return unreachable
+	}
+	return unreachable - int(t[id])
+}
+
+func (t *distanceTable) setDistance(id ir.LedgerID, distance int) {
+	*t = append(*t, make([]uint8, max(int(id)+1-len(*t), 0))...)
+	(*t)[id] = uint8(unreachable - distance)
 }
 
 func newSearch(current *registry.Registry, request Request, allowPaused bool, maxFloor ir.Duration) *search {
@@ -149,21 +167,22 @@ func newSearch(current *registry.Registry, request Request, allowPaused bool, ma
 		allowPaused: allowPaused,
 		maxFloor:    maxFloor,
 		maxHops:     request.getMaxHops(),
-		distances:   map[ir.LedgerID]int{request.Destination: 0},
+		distances:   make(distanceTable, len(current.Records().Ledgers)+1),
 	}
-	frontier := []ir.LedgerID{request.Destination}
+	s.distances.setDistance(request.Destination, 0)
+	queue := append(make([]ir.LedgerID, 0, len(s.distances)), request.Destination)
 	for distance := 1; distance < s.maxHops; distance++ {
-		var next []ir.LedgerID
+		frontier := queue
+		queue = queue[len(queue):]
 		for _, ledger := range frontier {
 			for _, profile := range current.GetOutbound(ledger) { // every link has both directions
 				s.stepCount++
-				if _, ok := s.distances[profile.To.ID]; !ok {
-					s.distances[profile.To.ID] = distance
-					next = append(next, profile.To.ID)
+				if s.distances.getDistance(profile.To.ID) == unreachable {
+					s.distances.setDistance(profile.To.ID, distance)
+					queue = append(queue, profile.To.ID)
 				}
 			}
 		}
-		frontier = next
 	}
 	return s
 }
@@ -180,12 +199,13 @@ func (s *search) extend(prefix Route, visited []ir.LedgerID, visit func(Route)) 
 	index := len(visited) - 1
 	for _, profile := range s.current.GetOutbound(visited[index]) {
 		s.stepCount++
-		route, next := prefix, profile.To.ID
-		route.Path[index], route.Floor = profile.ID, prefix.Floor+getHopDelay(profile)
-		if route.Floor > s.maxFloor {
+		next := profile.To.ID
+		if index+1+s.distances.getDistance(next) > s.maxHops {
 			continue
 		}
-		if distance, ok := s.distances[next]; !ok || index+1+distance > s.maxHops || slices.Contains(visited, next) || !s.allowsHop(profile, index) {
+		route := prefix
+		route.Path[index], route.Floor = profile.ID, prefix.Floor+getHopDelay(profile)
+		if route.Floor > s.maxFloor || slices.Contains(visited, next) || !s.allowsHop(profile, index) {
 			continue
 		}
 		if next == s.request.Destination {

@@ -23,7 +23,7 @@ func buildPreset(t *testing.T, name string) *registry.Registry {
 	return buildRegistry(t, preset)
 }
 
-func buildRegistry(t *testing.T, description *topology.Topology) *registry.Registry {
+func buildRegistry(t testing.TB, description *topology.Topology) *registry.Registry {
 	t.Helper()
 	network, err := topology.Build(description, topology.Options{Protocols: standard.NewSet(), Random: rand.NewChaCha8([32]byte{})})
 	if err != nil {

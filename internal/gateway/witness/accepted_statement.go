@@ -59,6 +59,16 @@ type claimDetails struct {
 // acceptedStatements has the newest statement for each Ledger, Link and Origin.
 type acceptedStatements []acceptedStatement
 
+// findKey returns the index of the statement with the Ledger, Link and Origin of key, or -1.
+func (s acceptedStatements) findKey(key *acceptedStatement) int {
+	for index := range s { // slices.IndexFunc would copy each element, which is several cache lines.
+		if other := &s[index]; other.Ledger == key.Ledger && other.Link == key.Link && other.Origin == key.Origin {
+			return index
+		}
+	}
+	return -1
+}
+
 // retainStatement adds the statement of a verified transaction, if it has one, to retained.
 func (e *Evidence) retainStatement(retained *acceptedStatements, verified *Transaction, now ir.Time) {
 	added, statement := e.extractStatement(verified)
@@ -70,9 +80,7 @@ func (e *Evidence) retainStatement(retained *acceptedStatements, verified *Trans
 	if checkpoint, ok := statement.(ir.Checkpoint); ok {
 		added.Height, added.Time = checkpoint.Height, checkpoint.Time
 	}
-	index := slices.IndexFunc(*retained, func(other acceptedStatement) bool {
-		return other.Ledger == added.Ledger && other.Link == added.Link && other.Origin == added.Origin
-	})
+	index := retained.findKey(&added)
 	if index < 0 {
 		*retained = append(*retained, added)
 		return
@@ -152,11 +160,23 @@ func (e *Evidence) CanAnswerWitnessQuery() bool {
 	return e.block.Height%ir.IncarnationSpan >= e.admission.undecodedHeight
 }
 
+// listStatements returns the statements about ledger that are pending or applied.
+func (e *Evidence) listStatements(ledger ir.LedgerID) (found acceptedStatements) {
+	for _, retained := range []acceptedStatements{e.admission.statements, e.state.Statements} {
+		for index := range retained {
+			if retained[index].Ledger == ledger {
+				found = append(found, retained[index])
+			}
+		}
+	}
+	return found
+}
+
 // ListWitnessedStatements implements statemachine.Witnessed.
 func (e *Evidence) ListWitnessedStatements(encodedQuery []byte) (statements [][]byte) {
 	query, _ := decodeWitnessQuery(encodedQuery) // CheckWitnessQuery has accepted it.
-	for _, accepted := range slices.Concat(e.admission.statements, e.state.Statements) {
-		if accepted.Ledger == query.ledger && !e.isStatementObsolete(accepted) {
+	for _, accepted := range e.listStatements(query.ledger) {
+		if !e.isStatementObsolete(accepted) {
 			statements = append(statements, accepted.Statement)
 		}
 	}

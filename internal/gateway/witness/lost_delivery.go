@@ -79,8 +79,8 @@ func (s *acceptedStatement) extendEarlierDeliveries(next *acceptedStatement) ear
 // signers of its own. An earlier release neither writes nor reads it.
 func (e *Evidence) ListWitnessedDeliveries(encodedQuery []byte) (deliveries [][]byte) {
 	query, _ := decodeWitnessQuery(encodedQuery) // CheckWitnessQuery has accepted it.
-	for _, accepted := range slices.Concat(e.admission.statements, e.state.Statements) {
-		if accepted.Ledger == query.ledger && accepted.Origin == originDelivery {
+	for _, accepted := range e.listStatements(query.ledger) {
+		if accepted.Origin == originDelivery {
 			profile := e.block.Registry.GetProfile(accepted.Link)
 			hasLinkSigners := profile == nil || len(profile.KeySets) > 0
 			for _, encoded := range slices.Concat([][]byte{accepted.encodeDelivery()}, accepted.Earlier.BeforeGaps,
