@@ -58,6 +58,11 @@
 #define GUIDED 0 /* 1 shortens a search for a counterexample: see CAN_ANSWER, CAN_RESTART and CAN_CAMPAIGN */
 #endif
 
+/* With UNRECOGNIZED, only that many restarts on an old disk look like restarts on the original. The other old disks are
+   known to be copies until they have caught up, and a poll that has met one needs all members.
+   With WITNESS_DISKS, it is also checked that any set of that many disks has every committed entry, which a witness
+   without a leader would need in order to answer from them. */
+
 #define MAJORITY (MEMBERS / 2 + 1)
 #ifndef MAX_DAMAGED
 #define MAX_DAMAGED (MARKS == NO_MARKS -> (MEMBERS - 1) / 2 : MEMBERS)
@@ -87,6 +92,15 @@ byte set_aside_count;
 #else
 #define HAS_ENOUGH_DATA true
 #define WITH_MARKS(statement) skip
+#endif
+
+#ifdef UNRECOGNIZED
+byte copies, copy_pollers, unrecognized_count; /* copy_pollers have an answer from a copy */
+#define WITH_COPIES(statement) statement
+#define HAS_ONLY_ORIGINALS (!HAS(copies | copy_pollers, self))
+#else
+#define WITH_COPIES(statement) skip
+#define HAS_ONLY_ORIGINALS true
 #endif
 
 /* In memory. */
@@ -131,11 +145,13 @@ inline enter_term(new_term) {
 /* A member counts as damaged until its log has reached its floor. */
 inline update_damage() {
   damaged = (RANK(log[self]) >= floor[self] && !HAS(needs_fence, self) -> damaged & ~BIT(self) : damaged);
+  WITH_COPIES(copies = copies & damaged);
   WITH_MARKS(mark[self] = (HAS(damaged, self) -> mark[self] : 0))
 }
 
 inline reset_poll() {
-  answered[self] = 0; polled_term[self] = 0; polled_rank[self] = 0; WITH_MARKS(polled_marks[self] = 0)
+  answered[self] = 0; polled_term[self] = 0; polled_rank[self] = 0; WITH_MARKS(polled_marks[self] = 0);
+  WITH_COPIES(copy_pollers = copy_pollers & ~BIT(self))
 }
 
 inline join(new_term, new_floor) {
@@ -172,6 +188,15 @@ inline restart() {
 #define CAN_ANSWER(m) (!GUIDED || m > 0 && ((answered[self] | BIT(self) | 1) & (BIT(m) - 1)) == BIT(m) - 1)
 #define CAN_LOSE_DATA (CAN_RESTART && COUNT(damaged | BIT(self)) <= MAX_DAMAGED)
 
+#ifdef UNRECOGNIZED
+#define CAN_BE_UNRECOGNIZED (unrecognized_count < UNRECOGNIZED)
+#else
+#define CAN_BE_UNRECOGNIZED true
+#endif
+#define COUNT_UNRECOGNIZED WITH_COPIES(unrecognized_count++; copies = copies & ~BIT(self))
+#define RESTART_ON_INITIAL_DISK restart(); damaged = damaged | BIT(self); \
+  term[self] = 1; log[self] = 0; has_voted = has_voted & ~BIT(self); WITH_MARKS(mark[self] = WIPED)
+
 #define ACCEPT_ENTRY(e) d_step { \
   e < entry_count && IS_ACTIVE && term[self] <= entry_term[e] && entry_leader[e] != self -> \
   enter_term(entry_term[e]); \
@@ -197,6 +222,7 @@ inline restart() {
   answered[self] = answered[self] | BIT(m); \
   polled_term[self] = MAX(polled_term[self], term[m % MEMBERS]); \
   polled_rank[self] = MAX(polled_rank[self], RANK(log[m % MEMBERS])); \
+  WITH_COPIES(copy_pollers = copy_pollers | HAS(copies, m) << self); \
   WITH_MARKS(polled_marks[self] = polled_marks[self] | mark[m % MEMBERS] << 2 * m); \
   if \
   :: RULE == QUORUM_POLL && COUNT(answered[self]) >= MAJORITY || \
@@ -249,7 +275,7 @@ end:
        check_leader_completeness()
      }
   :: d_step { /* end a poll without one member */
-       RULE >= PARTIAL_POLL && !IS_ACTIVE && COUNT(answered[self]) == MEMBERS - 2 ->
+       RULE >= PARTIAL_POLL && !IS_ACTIVE && COUNT(answered[self]) == MEMBERS - 2 && HAS_ONLY_ORIGINALS ->
        needs_fence = (RULE == PARTIAL_POLL -> needs_fence | BIT(self) : 0);
        polled_rank[self] = MAX(polled_rank[self], RANK(log[self]));
        join(polled_term[self], polled_rank[self])
@@ -258,15 +284,27 @@ end:
        CAN_RESTART -> restart()
      }
   :: d_step { /* restart on the disk of the initial state */
-       CAN_LOSE_DATA -> restart(); damaged = damaged | BIT(self);
-       term[self] = 1; log[self] = 0; has_voted = has_voted & ~BIT(self); WITH_MARKS(mark[self] = WIPED)
+       CAN_LOSE_DATA && CAN_BE_UNRECOGNIZED -> RESTART_ON_INITIAL_DISK; COUNT_UNRECOGNIZED
      }
+#ifdef UNRECOGNIZED
+  :: d_step { /* restart on a recognized copy of that disk */
+       CAN_LOSE_DATA -> RESTART_ON_INITIAL_DISK; copies = copies | BIT(self)
+     }
+#endif
   :: d_step { /* restart on a disk that lacks the entries after the first */
-       MARKS == NO_MARKS && CAN_LOSE_DATA && log[self] > 1 ->
-       restart(); damaged = damaged | BIT(self); log[self] = log[self] & 1
+       MARKS == NO_MARKS && CAN_LOSE_DATA && CAN_BE_UNRECOGNIZED && log[self] > 1 ->
+       restart(); damaged = damaged | BIT(self); log[self] = log[self] & 1; COUNT_UNRECOGNIZED
      }
 #if MARKS != NO_MARKS
   :: SET_ASIDE(0) :: SET_ASIDE(1) :: SET_ASIDE(2)
+#endif
+#ifdef WITNESS_DISKS
+  :: d_step { /* answer as a witness */
+       self == 0 && HAS(commit_points, 0) ->
+       t = 0;
+       for (k : 0 .. MEMBERS - 1) { t = t + !HAS(log[k], 0) }
+       assert(t < WITNESS_DISKS)
+     }
 #endif
   :: ACCEPT_ENTRY(0) :: ACCEPT_ENTRY(1) :: ACCEPT_ENTRY(2)
   :: RECEIVE_FENCE(0) :: RECEIVE_FENCE(1) :: RECEIVE_FENCE(2)
