@@ -41,3 +41,29 @@ then return to copies from before the block. The running members are now exactly
 
 Six members have no such history in k3, because every majority includes one of the three that kept running. The model refutes only the plain partial poll there. A rule that first moves those three to a higher
 term might be safe, and was neither modelled nor built. `TestKnownIssueAllMembersButOneWaitOnIntactDisks` shows the wait for every size.
+
+## With recognized copies
+
+Since [copied disks](copied-disks.md) are recognized, a poll could end without one member if all others report originals. Volume snapshots still look like originals, so the model counts both kinds (`UNRECOGNIZED`).
+
+| Members | Old disks | Unrecognized | Result |
+|---|---|---|---|
+| 4 | 2 | 0 | Safe, 1.9 million states |
+| 4 | 2 | 1 or 2 | A committed entry is lost |
+| 6 | 2 | 0 or 1 | No loss in a guided search, which is not exhaustive |
+| 6 | 2 | 2 | A committed entry is lost, although that is a minority |
+
+Waiting for all members loses nothing in these cases, so both sizes keep waiting. For four, the loss needs half of the disks; serving there would give up the promise that one surviving disk is enough.
+
+A witness without a leader could answer from several of its disks, if any such set has every committed entry while a minority is old (`WITNESS_DISKS`).
+
+| Members | A majority answers | All but one answer |
+|---|---|---|
+| 4 | Complete | The same set |
+| 5 | Misses an entry | Misses an entry |
+| 6 | Misses an entry | Complete |
+| 7, by counting | Misses an entry | Misses an entry |
+
+The missed entry may be the only evidence of the asking ledger's rollback, and a machine's snapshot takes the replicas of both ledgers back together. So a majority's answer is not enough.
+The two complete cases were not built. A recovering replica would have to apply a log that it does not know to be committed, and to poll its own witnesses. The wait is also transitive, and 34 of the
+reference network's 60 ledgers have five or seven replicas, so a lost machine would nearly always still stop all of them.
