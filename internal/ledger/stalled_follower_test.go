@@ -22,12 +22,14 @@ func (e stalledJobEnvironment) Offload(work, done func()) {
 	}
 }
 
-// stallTransfers stalls the first job of each snapshot transfer that is stored in current.
-func stallTransfers[Transfer any](replica *testReplica, current **Transfer) {
+// stallTransfers stalls the first job for which usesDisk is true of each snapshot transfer that is stored in current.
+func stallTransfers[Transfer any](replica *testReplica, current **Transfer, usesDisk func(*Transfer) bool) {
 	var previous *Transfer
 	replica.env = stalledJobEnvironment{replica.env, func() bool {
-		isNew := *current != nil && *current != previous
-		previous = *current
+		isNew := *current != nil && *current != previous && usesDisk(*current)
+		if isNew {
+			previous = *current
+		}
 		return isNew
 	}}
 }
@@ -115,7 +117,7 @@ func TestStalledDownloadDoesNotRestartTheNextLeadersUpload(t *testing.T) {
 		follower := g.getOthers(leader)[0]
 		g.stopUntilCompacted(follower)
 		g.start(follower)
-		stallTransfers(follower, &follower.download)
+		stallTransfers(follower, &follower.download, func(download *snapshotDownload) bool { return download.isWriting })
 		g.waitUntil("download", 5*time.Second, func() bool { return follower.download != nil })
 		g.commitNext()
 		g.world.Post(leader.name, leader.Close)
@@ -137,7 +139,8 @@ func TestLeaderWithStalledSnapshotReadHandsOver(t *testing.T) {
 		follower := g.getOthers(leader)[2]
 		g.stopUntilCompacted(follower)
 		for _, stalled := range append(g.getOthers(leader)[:seed%2], leader) {
-			stallTransfers(stalled, &stalled.findPeer(follower.name).follower.upload)
+			stallTransfers(stalled, &stalled.findPeer(follower.name).follower.upload,
+				func(upload *snapshotUpload) bool { return upload.isReading })
 		}
 		g.start(follower)
 		g.waitUntil("recovery", 25*time.Second, func() bool { return follower.Peek() != nil })
