@@ -23,6 +23,7 @@ type Report struct {
 	// Counts says how much the record exercised.
 	Counts     map[string]int        `json:"counts"`
 	Refusals   map[ir.Code]int       `json:"refusals"`
+	SendErrors map[ir.Code]string    `json:"send_errors,omitempty"`
 	Violations map[string]*Violation `json:"violations"`
 	Errors     []string              `json:"errors,omitempty"`
 }
@@ -44,6 +45,7 @@ func Check(record *Record, clockTolerance time.Duration) *Report {
 		Verdict:    "clean",
 		Counts:     map[string]int{},
 		Refusals:   record.RefusalCounts,
+		SendErrors: record.SendErrors,
 		Violations: map[string]*Violation{},
 		Errors:     record.Errors,
 	}
@@ -62,7 +64,9 @@ func Check(record *Record, clockTolerance time.Duration) *Report {
 	for flowIndex := range record.Flows {
 		c.checkSends(uint32(flowIndex))
 		c.checkChannels(uint32(flowIndex))
+		c.checkOutcomeLog(uint32(flowIndex))
 	}
+	c.checkOutcomeRereads()
 	c.checkRepeats()
 	for _, proof := range record.Proofs {
 		c.checkProof(proof)
@@ -178,6 +182,12 @@ func (c *checker) checkRepeats() {
 			c.failSend("conflict_accepted", repeat.Reference, "its key with another payload returned sequence %d", repeat.Sequence)
 		case repeat.Sequence != send.Sequence:
 			c.failSend("repeat_differs", repeat.Reference, "a repeat returned sequence %d", repeat.Sequence)
+		}
+	}
+	for _, lookup := range c.KeyLookups {
+		c.report.Counts["key_lookups"]++
+		if _, send := c.getSend(lookup.Reference); lookup.Sequence != send.Sequence {
+			c.failSend("key_lookup_differs", lookup.Reference, "the lookup of its key returned sequence %d", lookup.Sequence)
 		}
 	}
 }

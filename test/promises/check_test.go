@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/fallowmere/hopgate/ir"
 )
 
 const (
@@ -55,6 +57,14 @@ func newValidRecord() *Record {
 	}}}
 	reference := Reference{0, idempotent}
 	record.Repeats = []Repeat{{reference, ResultUnknownFate, 0, false}, {reference, ResultSaved, idempotent + 1, false}, {reference, ResultRefused, 0, true}}
+	record.KeyLookups = []KeyLookup{{reference, idempotent + 1}}
+	record.OutcomeLogs = map[string]*OutcomeLog{"a": {IsComplete: true}}
+	for index, verdict := range map[uint64]string{
+		orderedFirst: verdictExecuted, orderedSecond: verdictExecuted, orderedExpired: verdictExpired, orderedClosed: verdictChannelClosed,
+		cancelled: verdictCancelled, idempotent: verdictExecuted,
+	} {
+		flow.Outcomes = append(flow.Outcomes, LoggedOutcome{index + 1, ir.ParseVerdict(verdict)})
+	}
 	return record
 }
 
@@ -115,6 +125,11 @@ var mutations = []struct {
 	{"closed_without_failure", func(_ *Record, s []Send, _ []Entry) { s[orderedExpired].Channel = 2 }},
 	{"repeat_differs", func(r *Record, _ []Send, _ []Entry) { r.Repeats[1].Sequence++ }},
 	{"conflict_accepted", func(r *Record, _ []Send, _ []Entry) { r.Repeats[2].Result = ResultSaved }},
+	{"key_lookup_differs", func(r *Record, _ []Send, _ []Entry) { r.KeyLookups[0].Sequence = 0 }},
+	{"outcome_skipped", func(r *Record, _ []Send, _ []Entry) { r.Flows[0].Outcomes = r.Flows[0].Outcomes[1:] }},
+	{"outcome_repeated", func(r *Record, _ []Send, _ []Entry) { r.Flows[0].Outcomes = slices.Repeat(r.Flows[0].Outcomes, 2) }},
+	{"outcome_mismatch", func(r *Record, _ []Send, _ []Entry) { r.Flows[0].Outcomes[0].Verdict = ir.VerdictUnknown }},
+	{"outcome_log_changed", func(r *Record, _ []Send, _ []Entry) { r.OutcomeLogs["a"].RereadChecksum++ }},
 	{"saved_yet_unknown", func(r *Record, _ []Send, _ []Entry) { r.Statuses[0].IsUnknown = true }},
 	{"status_of_unsaved", func(r *Record, _ []Send, _ []Entry) { r.UnsavedAnswers = []string{"a/c/inbox/50"} }},
 	{"status_malformed", func(r *Record, _ []Send, _ []Entry) { r.Statuses[0].IsExplained = false }},

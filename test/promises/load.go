@@ -34,17 +34,29 @@ type flowState struct {
 	index    uint32
 	stream   ir.Stream
 	idPrefix string
+	// hasRulesV4 is set if the source had rules version 4 at the start.
+	hasRulesV4 bool
 	// probeChannelCount belongs to the source's generator.
 	probeChannelCount uint32
 	// mutex guards Sends.
 	mutex sync.Mutex
 }
 
+// allocateChannel returns an ordered channel that no other send of the flow has.
+func (f *flowState) allocateChannel() uint32 {
+	f.probeChannelCount++
+	return sharedChannelCount + f.probeChannelCount
+}
+
 // generator sends the messages of one source.
 type generator struct {
 	*recorder
 	producer *client.Producer
-	random   *rand.Rand
+	// keyedProducer and repeatProducer send the keyed batches. They have the default options and different clients.
+	keyedProducer, repeatProducer *client.Producer
+	// batches are the goroutines of the keyed batches.
+	batches sync.WaitGroup
+	random  *rand.Rand
 }
 
 func computeChecksum(sender, channel string, isOrdered bool, payload []byte) uint32 {
@@ -55,13 +67,17 @@ func computeChecksum(sender, channel string, isOrdered bool, payload []byte) uin
 
 // generateLoad sends Poisson arrivals on flows, which share their source, and waits for the answers.
 func (r *recorder) generateLoad(ctx context.Context, flows []*flowState, ratePerWeight float64) {
-	producer, err := r.client.NewProducerWithOptions(flows[0].Source,
+	source := flows[0].Source
+	g := &generator{recorder: r, random: rand.New(rand.NewPCG(r.options.Seed, uint64(flows[0].index)))}
+	var errs [3]error
+	g.producer, errs[0] = r.client.NewProducerWithOptions(source,
 		client.ProducerOptions{StallTimeout: r.options.StallTimeout, RefuseWhenFull: true, ContinueAfterRefusal: true})
-	if err != nil {
-		r.addError("open a producer for %s: %v", flows[0].Source, err)
+	g.keyedProducer, errs[1] = r.client.NewProducerWithOptions(source, client.ProducerOptions{StallTimeout: r.options.StallTimeout})
+	g.repeatProducer, errs[2] = r.repeatClient.NewProducerWithOptions(source, client.ProducerOptions{StallTimeout: r.options.StallTimeout})
+	if err := errors.Join(errs[:]...); err != nil {
+		r.addError("open the producers for %s: %v", source, err)
 		return
 	}
-	g := &generator{recorder: r, producer: producer, random: rand.New(rand.NewPCG(r.options.Seed, uint64(flows[0].index)))}
 	cumulativeWeights := make([]float64, len(flows))
 	weight := 0.0
 	for index, flow := range flows {
@@ -79,10 +95,18 @@ func (r *recorder) generateLoad(ctx context.Context, flows []*flowState, ratePer
 		index, _ := slices.BinarySearch(cumulativeWeights, g.random.Float64()*weight)
 		g.sendArrival(ctx, flows[index])
 	}
-	_ = producer.Close(ctx) // The callbacks record every failure.
+	// The callbacks record every failure. Close bounds the wait for them by ctx.
+	_ = g.producer.Close(ctx)
+	closeKeyedProducers := func() { _, _ = g.keyedProducer.Close(ctx), g.repeatProducer.Close(ctx) }
+	defer context.AfterFunc(ctx, closeKeyedProducers)()
+	g.batches.Wait()
+	closeKeyedProducers()
 }
 
 func (g *generator) sendArrival(ctx context.Context, flow *flowState) {
+	if flow.hasRulesV4 && g.random.Float64()*g.options.Rate*keyedBatchSize < g.options.KeyedRate {
+		g.startKeyedBatch(ctx, flow)
+	}
 	send := Send{Timeout: ir.DefaultTimeout.Std()}
 	if flow.Ordered {
 		send.Channel = 1 + g.random.Uint32N(sharedChannelCount)
@@ -107,8 +131,7 @@ func (g *generator) sendArrival(ctx context.Context, flow *flowState) {
 		g.sendMessage(ctx, flow, probe, true)
 		return
 	}
-	flow.probeChannelCount++
-	send.Channel = sharedChannelCount + flow.probeChannelCount
+	send.Channel = flow.allocateChannel()
 	probe.Channel = send.Channel
 	g.sendMessage(ctx, flow, send, false)
 	g.sendMessage(ctx, flow, probe, true)
@@ -136,7 +159,8 @@ func (g *generator) newPayload(reference Reference) []byte {
 	return payload
 }
 
-func (g *generator) sendMessage(ctx context.Context, flow *flowState, send Send, isFollowed bool) {
+// addSend appends send to flow, and returns its message.
+func (g *generator) addSend(flow *flowState, send Send) (Reference, client.Message) {
 	reference := Reference{FlowIndex: flow.index, SendIndex: uint32(len(flow.Sends))}
 	message := client.Message{Destination: flow.Destination, Ordered: send.Channel != 0, Payload: g.newPayload(reference)}
 	if send.Timeout != ir.DefaultTimeout.Std() {
@@ -149,6 +173,11 @@ func (g *generator) sendMessage(ctx context.Context, flow *flowState, send Send,
 	flow.mutex.Lock()
 	flow.Sends = append(flow.Sends, send)
 	flow.mutex.Unlock()
+	return reference, message
+}
+
+func (g *generator) sendMessage(ctx context.Context, flow *flowState, send Send, isFollowed bool) {
+	reference, message := g.addSend(flow, send)
 	if send.Kind == KindIdempotent {
 		firstTimeout := time.Duration(g.random.Int64N(int64(2*flow.SourceFinality + timeoutSpread)))
 		g.probes.Go(func() { g.sendRepeatedly(ctx, reference, message, firstTimeout) })
@@ -193,9 +222,13 @@ func (r *recorder) recordAnswer(reference Reference, id ir.MessageID, err error)
 	send.Digest = newDigestPrefix(cmp.Or(r.client.GetSentDigest(id), r.repeatClient.GetSentDigest(id)))
 	send.HasForeignID = id.Stream != flow.stream
 	flow.mutex.Unlock()
+	if err == nil {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.record.SendErrors[ir.GetCode(err)] = flow.Source + ": " + err.Error()
 	if result == ResultRefused {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
 		r.record.RefusalCounts[ir.GetCode(err)]++
 	}
 }

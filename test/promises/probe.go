@@ -2,7 +2,6 @@ package promises
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -41,7 +40,7 @@ func retryRead(ctx context.Context, read func() error) error {
 // sendRepeatedly sends message under one idempotency key: with firstTimeout, which provokes unknown
 // fates, then from the second client, and after the outcome both unchanged and with another payload.
 func (r *recorder) sendRepeatedly(ctx context.Context, reference Reference, message client.Message, firstTimeout time.Duration) {
-	message.IdempotencyKey = fmt.Sprintf("%s-%d-%d", r.runID, reference.FlowIndex, reference.SendIndex)
+	message.IdempotencyKey = r.formatKey(reference)
 	send := func(ctx context.Context, sender *client.Client, isConflicting bool) (ir.MessageID, error) {
 		id, err := sender.Send(ctx, r.flows[reference.FlowIndex].Source, message)
 		appendLocked(r, &r.record.Repeats, Repeat{

@@ -21,12 +21,17 @@ type Record struct {
 	EntryStatuses []StatusAnswer
 	Proofs        []ProofAnswer
 	Repeats       []Repeat
+	KeyLookups    []KeyLookup
+	// OutcomeLogs has the sources that had rules version 4 at the start.
+	OutcomeLogs map[string]*OutcomeLog
 	// Unsettled lists sends that their source still listed as unsettled after the drain.
 	Unsettled []Reference
 	// UnsavedAnswers lists the IDs that were never saved, but for which a status was returned.
 	UnsavedAnswers []string
 	// RefusalCounts counts the refused sends by error code.
 	RefusalCounts map[ir.Code]int
+	// SendErrors has the text of the last error of a send for each code, with or without an unknown fate.
+	SendErrors map[ir.Code]string
 	// BufferRefusalCount counts those of them that a full producer buffer refused, and no ledger.
 	BufferRefusalCount int
 	// Errors lists the reads that failed, each of which leaves the record incomplete.
@@ -42,6 +47,8 @@ type Flow struct {
 	// and challenge windows over all paths.
 	SourceFinality, Floor time.Duration
 	Sends                 []Send
+	// Outcomes are those of the flow's stream in the source's outcome log, in the order of their reading.
+	Outcomes []LoggedOutcome
 }
 
 // Reference names Flows[FlowIndex].Sends[SendIndex]. Every payload contains its own.
@@ -59,7 +66,7 @@ const (
 	KindShortTimeout
 	// KindImpossibleTimeout has a deadline before the source's own finality.
 	KindImpossibleTimeout
-	// KindIdempotent is sent several times under one idempotency key, outside the producer.
+	// KindIdempotent is sent several times under one idempotency key, outside the main producer.
 	KindIdempotent
 )
 
@@ -168,4 +175,26 @@ type Repeat struct {
 	Sequence uint64
 	// IsConflicting is set if the call had another payload than the saved message.
 	IsConflicting bool
+}
+
+// KeyLookup is an answer of FindMessagesByKey about a saved message.
+type KeyLookup struct {
+	Reference
+	// Sequence is 0 unless the answer is one ID of the message's stream.
+	Sequence uint64
+}
+
+// LoggedOutcome is one outcome of a source's outcome log.
+type LoggedOutcome struct {
+	Sequence uint64
+	Verdict  ir.Verdict
+}
+
+// OutcomeLog summarizes two reads of one source's outcome log: a subscription during the load, and a listing after it.
+type OutcomeLog struct {
+	// Checksum and RereadChecksum cover the first ReadCount outcomes of each read, with their cursors.
+	ReadCount                int
+	Checksum, RereadChecksum uint32
+	// IsComplete is set if both reads reached the end of the log after the drain.
+	IsComplete bool
 }

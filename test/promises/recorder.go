@@ -16,11 +16,11 @@ import (
 )
 
 const (
-	// maxRate and maxSendCount bound the load and the record, which takes about 100 bytes per send.
+	// maxRate and maxSendCount bound the load and the record, which takes about 120 bytes per send.
 	maxRate      = 1_000_000
 	maxSendCount = 200_000_000
-	// finalReadTimeout bounds the reads after the drain.
-	finalReadTimeout = 3 * time.Minute
+	// logReadTimeout bounds the reads before the load and after the drain.
+	logReadTimeout = 3 * time.Minute
 )
 
 // Options configure Run.
@@ -34,7 +34,9 @@ type Options struct {
 	Rate, ProbeRate float64
 	// EntryReadRate is the inbox entries per second whose status and proof are read as soon as they arrive.
 	EntryReadRate float64
-	Duration      time.Duration
+	// KeyedRate is the messages per second, beyond Rate, that sources with rules version 4 send in keyed batches.
+	KeyedRate float64
+	Duration  time.Duration
 	// DrainTimeout bounds the wait for settlement after the load; 0 is twice the largest floor plus 2 minutes.
 	DrainTimeout time.Duration
 	// StallTimeout is that of the producers; 0 is the SDK's default.
@@ -64,9 +66,12 @@ type recorder struct {
 
 // Run puts load on a running network, waits until its messages are settled, and returns what it observed.
 func Run(ctx context.Context, options Options) (*Record, error) {
-	if !(options.Rate > 0 && options.Rate <= maxRate && options.ProbeRate >= 0 && options.EntryReadRate >= 0) || options.Duration <= 0 || options.Rate*options.Duration.Seconds() > maxSendCount {
-		return nil, fmt.Errorf("rate %v, probe rate %v, entry read rate %v, duration %v: expected positive values, and at most %d messages/s and %d messages",
-			options.Rate, options.ProbeRate, options.EntryReadRate, options.Duration, maxRate, maxSendCount)
+	totalRate := options.Rate + options.KeyedRate
+	hasValidRates := options.Rate > 0 && totalRate <= maxRate && min(options.KeyedRate, options.ProbeRate, options.EntryReadRate) >= 0
+	if !hasValidRates || options.Duration <= 0 || totalRate*options.Duration.Seconds() > maxSendCount {
+		return nil, fmt.Errorf("rate %v, keyed rate %v, probe rate %v, entry read rate %v, duration %v: "+
+			"expected positive values, and at most %d messages/s and %d messages",
+			options.Rate, options.KeyedRate, options.ProbeRate, options.EntryReadRate, options.Duration, maxRate, maxSendCount)
 	}
 	r := &recorder{options: options, runID: rand.Text()[:runIDSize]}
 	var err error
@@ -112,16 +117,20 @@ func (r *recorder) prepareFlows(current *registry.Registry) (err error) {
 	if len(flows) == 0 {
 		return errors.New("no two ledgers of the network have a path")
 	}
-	r.record = &Record{Start: time.Now(), Flows: flows, Inboxes: map[string]*Inbox{}, RefusalCounts: map[ir.Code]int{}}
+	r.record = &Record{
+		Flows: flows, Inboxes: map[string]*Inbox{}, OutcomeLogs: map[string]*OutcomeLog{},
+		RefusalCounts: map[ir.Code]int{}, SendErrors: map[ir.Code]string{},
+	}
 	var maxFloor time.Duration
 	for index, flow := range flows {
 		source := current.GetLedgerByName(flow.Source)
 		destination := current.GetLedgerByName(flow.Destination)
 		r.flows = append(r.flows, &flowState{
-			Flow:     flow,
-			index:    uint32(index),
-			stream:   ir.Stream{Source: source.ID, Destination: destination.ID, Application: client.DefaultApplication},
-			idPrefix: flow.Source + "/" + flow.Destination + "/" + client.DefaultApplication + "/",
+			Flow:       flow,
+			index:      uint32(index),
+			stream:     ir.Stream{Source: source.ID, Destination: destination.ID, Application: client.DefaultApplication},
+			idPrefix:   flow.Source + "/" + flow.Destination + "/" + client.DefaultApplication + "/",
+			hasRulesV4: source.HasRulesV4(),
 		})
 		r.record.Inboxes[flow.Destination] = &Inbox{}
 		maxFloor = max(maxFloor, flow.Floor)
@@ -132,7 +141,33 @@ func (r *recorder) prepareFlows(current *registry.Registry) (err error) {
 	return nil
 }
 
+// openOutcomeReaders returns a reader for each source of bySource that has an outcome log.
+func (r *recorder) openOutcomeReaders(ctx context.Context, bySource map[string][]*flowState) (readers []*outcomeReader, err error) {
+	ctx, cancel := context.WithTimeout(ctx, logReadTimeout)
+	defer cancel()
+	for source, flows := range bySource {
+		if flows[0].hasRulesV4 {
+			reader, err := r.openOutcomeReader(ctx, flows)
+			if err != nil {
+				return nil, fmt.Errorf("list the outcomes of %s: %w", source, err)
+			}
+			readers = append(readers, reader)
+		}
+	}
+	return readers, nil
+}
+
 func (r *recorder) recordRun(ctx context.Context) error {
+	bySource, totalWeight := map[string][]*flowState{}, 0.0
+	for _, flow := range r.flows {
+		bySource[flow.Source] = append(bySource[flow.Source], flow)
+		totalWeight += flow.Weight
+	}
+	outcomeReaders, err := r.openOutcomeReaders(ctx, bySource)
+	if err != nil {
+		return err
+	}
+	r.record.Start = time.Now()
 	followContext, stopFollowing := context.WithCancel(ctx)
 	defer stopFollowing()
 	runContext, stopRun := context.WithTimeout(ctx, r.options.Duration+r.options.DrainTimeout)
@@ -145,10 +180,8 @@ func (r *recorder) recordRun(ctx context.Context) error {
 		followers.Go(func() { added.followInbox(followContext, runContext) })
 		followers.Go(func() { added.commitPeriodically(followContext) })
 	}
-	bySource, totalWeight := map[string][]*flowState{}, 0.0
-	for _, flow := range r.flows {
-		bySource[flow.Source] = append(bySource[flow.Source], flow)
-		totalWeight += flow.Weight
+	for _, reader := range outcomeReaders {
+		followers.Go(func() { reader.followOutcomes(followContext) })
 	}
 	for _, flows := range bySource {
 		sources.Go(func() { r.generateLoad(runContext, flows, r.options.Rate/totalWeight) })
@@ -163,10 +196,13 @@ func (r *recorder) recordRun(ctx context.Context) error {
 	followers.Wait()
 	r.entryReads.Wait()
 
-	finalContext, stopFinal := context.WithTimeout(ctx, finalReadTimeout)
+	finalContext, stopFinal := context.WithTimeout(ctx, logReadTimeout)
 	defer stopFinal()
 	for _, finished := range consumers {
 		followers.Go(func() { finished.rereadInbox(finalContext) })
+	}
+	for _, reader := range outcomeReaders {
+		followers.Go(func() { reader.rereadOutcomes(finalContext) })
 	}
 	followers.Wait()
 	r.readFinalStatuses(finalContext)

@@ -20,6 +20,7 @@ func main() {
 	flag.StringVar(&options.Client, "client", cmp.Or(os.Getenv("HOPGATE_CLIENT"), "admin"), "client whose keys to use")
 	flag.StringVar(&options.FlowsPath, "flows", "", "CSV file of flows; by default all pairs have equal weights")
 	flag.Float64Var(&options.Rate, "rate", 1000, "messages per second")
+	flag.Float64Var(&options.KeyedRate, "keyed-rate", 200, "further messages per second in batches with idempotency keys, which two clients send")
 	flag.Float64Var(&options.ProbeRate, "probe-rate", 40, "messages per second that are followed by status and proof")
 	flag.Float64Var(&options.EntryReadRate, "entry-read-rate", 100, "inbox entries per second whose status and proof are read as soon as they arrive")
 	flag.DurationVar(&options.Duration, "duration", 30*time.Second, "length of the load")
