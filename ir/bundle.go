@@ -214,7 +214,7 @@ func (l *bundleLinker) linkPackets(network Hash) ([]*Packet, error) {
 		if packetIndex > 0 && comparePackets(packets[packetIndex-1], packet) > 0 {
 			return nil, fmt.Errorf("%w: packet %d is not sorted by its remaining path", wire.ErrMalformed, packetIndex)
 		}
-		packet.startChain(network)
+		packet.StartChain(network)
 		packets[packetIndex] = packet
 	}
 	if len(packets) == 0 || usedCount < len(l.hops) {

@@ -36,17 +36,13 @@ type Packet struct {
 
 // NewPacket returns an attempt at its source.
 func NewPacket(network Hash, encodedHeader, payload []byte, attempt Attempt) *Packet {
-	return NewHashedPacket(network, encodedHeader, payload, sha256.Sum256(payload), attempt)
-}
-
-// NewHashedPacket is NewPacket for a caller that has payloadHash, the SHA-256 of payload.
-func NewHashedPacket(network Hash, encodedHeader, payload []byte, payloadHash Hash, attempt Attempt) *Packet {
-	packet := &Packet{Header: encodedHeader, Payload: payload, PayloadHash: payloadHash, Attempt: attempt}
-	packet.startChain(network)
+	packet := &Packet{Header: encodedHeader, Payload: payload, PayloadHash: sha256.Sum256(payload), Attempt: attempt}
+	packet.StartChain(network)
 	return packet
 }
 
-func (p *Packet) startChain(network Hash) {
+// StartChain sets Digest and LastReceipt of a packet without hops from its Header, PayloadHash and Attempt.
+func (p *Packet) StartChain(network Hash) {
 	p.Digest = HashMessage(network, p.Header, p.PayloadHash)
 	p.LastReceipt = p.Attempt.Hash(p.Digest)
 }

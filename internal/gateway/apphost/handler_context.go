@@ -131,7 +131,7 @@ func (h *Host) runHandler(
 		return true
 	})
 	for _, record := range ctx.appended {
-		new(persist.PayloadAppender).AppendRecord(application.queue, record, ctx.payload)
+		h.block.Appender.AppendRecord(application.queue, record, ctx.payload)
 		h.block.Effects.Write(record)
 	}
 	if ctx.releaseBefore > 0 {

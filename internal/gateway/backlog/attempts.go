@@ -79,14 +79,13 @@ func (s *SavedStream) RepeatMessage(owner string, message *Message, attempt insp
 	return nil
 }
 
-// NewPacket returns the packet of an attempt of message.
+// NewPacket returns the packet of an attempt of message. It is valid until the block is sealed.
 func (s *SavedStream) NewPacket(message *Message, payloadHash ir.Hash, attempt inspect.AttemptStatus) *ir.Packet {
-	return ir.NewHashedPacket(s.block.Network, message.Header, message.Payload, payloadHash, ir.Attempt{
-		Number:  attempt.Number,
-		Kind:    attempt.Kind,
-		Path:    attempt.Path,
-		Settled: s.Settled.Watermark,
-	})
+	packet := s.links.AllocatePacket()
+	packet.Header, packet.Payload, packet.PayloadHash = message.Header, message.Payload, payloadHash
+	packet.Attempt = ir.Attempt{Number: attempt.Number, Kind: attempt.Kind, Path: attempt.Path, Settled: s.Settled.Watermark}
+	packet.StartChain(s.block.Network)
+	return packet
 }
 
 // MakeRequestedAttempt makes one attempt outside the group's schedule and records it for the status.

@@ -55,7 +55,7 @@ func (s *SavedStream) CountSavedAbove(offset uint64) uint64 {
 func (s *SavedStream) AppendMessage(message *Message, floor ir.Duration) {
 	s.block.Record = message.appendRecord(s.block.Record[:0])
 	if 2*floor < statemachine.MaxDerivedAge {
-		new(persist.PayloadAppender).AppendRecord(s.messages.records, s.block.Record, message.Payload)
+		s.block.Appender.AppendRecord(s.messages.records, s.block.Record, message.Payload)
 	} else {
 		s.messages.Append(s.block.Record)
 	}
@@ -107,6 +107,11 @@ func (m *Message) DecodeHeader() ir.Header {
 
 // LoadMessage returns an unsettled message.
 func (s *SavedStream) LoadMessage(sequence uint64) *Message {
+	message := s.readMessage(sequence) // This function is inlined, so most callers allocate nothing.
+	return &message
+}
+
+func (s *SavedStream) readMessage(sequence uint64) Message {
 	record := s.messages.Read(sequence)
 	if record == nil {
 		record = s.block.Store.Get(persist.GetMessageKey(persist.PrefixSpilled, s.Stream, sequence))
@@ -120,7 +125,7 @@ func (s *SavedStream) LoadMessage(sequence uint64) *Message {
 		Time:   ir.ReadTime(reader),
 		Path:   ir.ReadPath(reader),
 	}
-	message := &Message{Sequence: sequence, First: first, Header: reader.Blob(), Payload: reader.Rest()}
+	message := Message{Sequence: sequence, First: first, Header: reader.Blob(), Payload: reader.Rest()}
 	persist.CheckStored(reader.Finish())
 	return message
 }

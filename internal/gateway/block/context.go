@@ -7,6 +7,7 @@ import (
 	"hash"
 
 	"github.com/fallowmere/hopgate/event"
+	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/gateway/quota"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/statemachine"
@@ -54,8 +55,9 @@ type Context struct {
 	Effects hash.Hash
 	// IsIncarnationEnded is set, for the rest of the block, by a revision that restores this ledger.
 	IsIncarnationEnded bool
-	// Record is memory that any part reuses to encode what a queue copies at once.
-	Record []byte
+	// Record and Appender are memory that any part reuses for what a queue copies at once.
+	Record   []byte
+	Appender persist.PayloadAppender
 
 	// events holds the block's header and eventCount events.
 	events     []byte

@@ -1,6 +1,8 @@
 package links
 
 import (
+	"slices"
+
 	"github.com/fallowmere/hopgate/internal/gateway/collections"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/linkquery"
@@ -8,6 +10,9 @@ import (
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 )
+
+// maxRetainedHeaderBytes bounds Table.headers between blocks.
+const maxRetainedHeaderBytes = 256 << 10
 
 // outboundLink is the sender's side of a link.
 type outboundLink struct {
@@ -58,6 +63,16 @@ func (t *Table) CheckOutbound(link ir.LinkID, kind ir.AttemptKind) *ir.Error {
 	return nil
 }
 
+// AllocatePacket returns a zero packet, which is valid until the end of MakeBatches.
+func (t *Table) AllocatePacket() *ir.Packet { return &t.packets.Allocate(1)[0] }
+
+// EncodeHeader returns the encoding of header, which is valid until the end of MakeBatches.
+func (t *Table) EncodeHeader(header *ir.Header) []byte {
+	start := len(t.headers)
+	t.headers = header.Append(t.headers)
+	return slices.Clip(t.headers[start:])
+}
+
 // EnqueuePacket adds a packet that passed CheckOutbound to this block's batch on its next link.
 func (t *Table) EnqueuePacket(packet *ir.Packet) {
 	link := t.openOutbound(packet.GetNextLink())
@@ -75,6 +90,10 @@ func (t *Table) MakeBatches() (deliveries []*ir.Delivery) {
 			link.Packets += uint64(len(link.packets))
 			link.packets = collections.ResetSlice(link.packets)
 		}
+	}
+	t.packets.Reset()
+	if t.headers = collections.ResetSlice(t.headers); cap(t.headers) > maxRetainedHeaderBytes {
+		t.headers = nil
 	}
 	return deliveries
 }

@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"github.com/fallowmere/hopgate/internal/gateway/block"
+	"github.com/fallowmere/hopgate/internal/gateway/collections"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/gateway/restore"
 	"github.com/fallowmere/hopgate/ir"
@@ -31,6 +32,9 @@ type Table struct {
 	inbound  map[ir.LinkID]*inboundLink
 	// encoder has the bodies of the last block's batches.
 	encoder ir.Encoder
+	// packets and headers are the memory of the attempts that the current block makes.
+	packets collections.Arena[ir.Packet]
+	headers []byte
 }
 
 // Open returns the Table of state.

@@ -27,13 +27,13 @@ type scheduler interface {
 
 	// openGroup returns the group for a send with key. selectOrderedGroup returns the one that it joins instead if it
 	// follows a message of predecessor on its channel.
-	openGroup(stream *outStream, key *backlog.Key) (group, *ir.Error)
-	selectOrderedGroup(stream *outStream, g, predecessor group, header *ir.Header) group
+	openGroup(stream *outStream, key backlog.Key) (group, *ir.Error)
+	selectOrderedGroup(stream *outStream, g, predecessor group, sender, channel string) group
 	// checkOutbox says whether new messages of g with size bytes may enter the first outbox of its route.
 	checkOutbox(g group, size uint64) *ir.Error
 	// selectFirstPath precedes the saving of send. addMessage follows it, and makes the first attempt.
 	selectFirstPath(send *plannedSend) ir.Path
-	addMessage(send *plannedSend, message *backlog.Message)
+	addMessage(send *plannedSend)
 	// requestAttempt queues an attempt over path, or over the group's route if path is zero.
 	requestAttempt(stream *outStream, g group, sequence uint64, path ir.Path) *ir.Error
 

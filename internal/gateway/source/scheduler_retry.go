@@ -40,12 +40,12 @@ func (s retryScheduler) updateRoute(stream *outStream, g group) {
 	s.retry.UpdateRoute(&stream.Retry, g.current)
 }
 
-func (s retryScheduler) openGroup(stream *outStream, key *backlog.Key) (group, *ir.Error) {
-	g, err := s.retry.OpenGroup(&stream.Retry, key)
+func (s retryScheduler) openGroup(stream *outStream, key backlog.Key) (group, *ir.Error) {
+	g, err := s.retry.OpenGroup(&stream.Retry, &key)
 	return wrapGroup(g), err
 }
 
-func (retryScheduler) selectOrderedGroup(_ *outStream, g, _ group, _ *ir.Header) group { return g }
+func (retryScheduler) selectOrderedGroup(_ *outStream, g, _ group, _, _ string) group { return g }
 
 func (s retryScheduler) checkOutbox(g group, size uint64) *ir.Error {
 	link := g.Route.Path[0]
@@ -60,10 +60,10 @@ func (s retryScheduler) selectFirstPath(send *plannedSend) ir.Path {
 	return s.retry.SelectFirstPath(send.group.current, send.header.Deadline)
 }
 
-func (s retryScheduler) addMessage(send *plannedSend, message *backlog.Message) {
+func (s retryScheduler) addMessage(send *plannedSend) {
 	header := &send.header
-	isSent := s.retry.AddMessage(&send.stream.Retry, send.group.current, message, header.Deadline, header.Extension.Predecessor)
-	s.makeFirstAttempt(send, message, isSent)
+	isSent := s.retry.AddMessage(&send.stream.Retry, send.group.current, &send.message, header.Deadline, header.Extension.Predecessor)
+	s.makeFirstAttempt(send, isSent)
 }
 
 func (s retryScheduler) requestAttempt(_ *outStream, g group, sequence uint64, path ir.Path) *ir.Error {

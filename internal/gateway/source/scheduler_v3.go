@@ -49,16 +49,16 @@ func (s schedulerV3) updateRoute(stream *outStream, g group) {
 	}
 }
 
-func (s schedulerV3) openGroup(stream *outStream, key *backlog.Key) (group, *ir.Error) {
-	g, err := s.groupsV3.OpenGroup(&stream.GroupedStream, key)
+func (s schedulerV3) openGroup(stream *outStream, key backlog.Key) (group, *ir.Error) {
+	g, err := s.groupsV3.OpenGroup(&stream.GroupedStream, &key)
 	return wrapGroupV3(g), err
 }
 
-func (s schedulerV3) selectOrderedGroup(stream *outStream, g, predecessor group, header *ir.Header) group {
+func (s schedulerV3) selectOrderedGroup(stream *outStream, g, predecessor group, sender, channel string) group {
 	if predecessor.Group == nil || predecessor == g {
 		return g
 	}
-	return wrapGroupV3(s.groupsV3.OpenChannelGroup(&stream.GroupedStream, g.v3, header.Sender+"/"+header.Channel))
+	return wrapGroupV3(s.groupsV3.OpenChannelGroup(&stream.GroupedStream, g.v3, sender+"/"+channel))
 }
 
 func (s schedulerV3) checkOutbox(g group, size uint64) *ir.Error {
@@ -66,12 +66,12 @@ func (s schedulerV3) checkOutbox(g group, size uint64) *ir.Error {
 }
 
 func (s schedulerV3) selectFirstPath(send *plannedSend) ir.Path {
-	return s.groupsV3.SelectFirstPath(&send.stream.GroupedStream, send.group.v3, &send.header, send.payload)
+	return s.groupsV3.SelectFirstPath(&send.stream.GroupedStream, send.group.v3, &send.header, send.message.Payload)
 }
 
-func (s schedulerV3) addMessage(send *plannedSend, message *backlog.Message) {
-	s.makeFirstAttempt(send, message, true)
-	s.groupsV3.AddToGroup(&send.stream.GroupedStream, send.group.v3, message, send.header.Deadline)
+func (s schedulerV3) addMessage(send *plannedSend) {
+	s.makeFirstAttempt(send, true)
+	s.groupsV3.AddToGroup(&send.stream.GroupedStream, send.group.v3, &send.message, send.header.Deadline)
 	s.groupsV3.TestPreferredPath(&send.stream.GroupedStream, send.group.v3)
 }
 

@@ -27,7 +27,8 @@ type plannedSend struct {
 	stream      *outStream
 	group       group
 	header      ir.Header
-	payload     []byte
+	// message has only its Payload until saveMessage.
+	message     backlog.Message
 	payloadHash ir.Hash
 	// channel is the record of an ordered message's channel before the message.
 	channel outChannel
@@ -51,7 +52,7 @@ func (s *Source) planSend(plan *sendPlan, sender string, send *ir.Send, payloadH
 		return ir.MessageID{}, err
 	}
 	stream := s.openOutStream(ir.Stream{Source: s.block.LedgerID, Destination: send.Destination, Application: send.Application})
-	group, err := s.scheduler.openGroup(stream, &key)
+	group, err := s.scheduler.openGroup(stream, key)
 	if err != nil {
 		return ir.MessageID{}, err
 	}
@@ -85,10 +86,11 @@ func (s *Source) planSend(plan *sendPlan, sender string, send *ir.Send, payloadH
 		if err != nil {
 			return ir.MessageID{}, err
 		}
-		group = s.scheduler.selectOrderedGroup(stream, group, predecessorGroup, &header)
+		group = s.scheduler.selectOrderedGroup(stream, group, predecessorGroup, sender, send.Channel)
 	}
 	plan.sends = append(plan.sends, plannedSend{
-		stream: stream, group: group, header: header, payload: send.Payload, payloadHash: payloadHash, channel: channel,
+		stream: stream, group: group, header: header, payloadHash: payloadHash, channel: channel,
+		message: backlog.Message{Payload: send.Payload},
 	})
 	plan.bytes += size
 	return header.ID, nil
@@ -135,14 +137,10 @@ func (s *Source) commitSends(plan *sendPlan) (ids []ir.MessageID) {
 }
 
 func (s *Source) saveMessage(send *plannedSend) {
-	stream, group, header := send.stream, send.group, &send.header
+	stream, group, header, message := send.stream, send.group, &send.header, &send.message
 	path := s.scheduler.selectFirstPath(send)
-	message := &backlog.Message{
-		Sequence: header.ID.Sequence, Header: header.Append(make([]byte, 0, 64)), Payload: send.payload,
-		First: inspect.AttemptStatus{
-			Number: 1, Kind: ir.KindDeliver, Path: path, Height: s.block.Height, Time: s.block.Time,
-		},
-	}
+	message.Sequence, message.Header = header.ID.Sequence, s.links.EncodeHeader(header)
+	message.First = inspect.AttemptStatus{Number: 1, Kind: ir.KindDeliver, Path: path, Height: s.block.Height, Time: s.block.Time}
 	s.markRestart(stream)
 	stream.AppendMessage(message, group.Route.Floor)
 	if !s.block.HasRulesV3() {
@@ -151,13 +149,13 @@ func (s *Source) saveMessage(send *plannedSend) {
 	s.state.BacklogBytes += message.GetSize()
 	s.shares.Backlog.AddBytes(group.Owner, header.ID.Destination, message.GetSize())
 	s.block.Totals.Saved++
-	s.scheduler.addMessage(send, message)
+	s.scheduler.addMessage(send)
 }
 
 // makeFirstAttempt records the first attempt of a saved message. Unless isSent, the attempt enters no outbox, and is
 // thus like one that is lost on its first link.
-func (s *Source) makeFirstAttempt(send *plannedSend, message *backlog.Message, isSent bool) {
-	stream, group, header := send.stream, send.group, &send.header
+func (s *Source) makeFirstAttempt(send *plannedSend, isSent bool) {
+	stream, group, header, message := send.stream, send.group, &send.header, &send.message
 	packet := stream.NewPacket(message, send.payloadHash, message.First)
 	if isSent {
 		s.links.EnqueueOwnedPacket(packet, group.Owner)
