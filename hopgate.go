@@ -9,6 +9,7 @@ import (
 	"context"
 	"os"
 	"os/signal"
+	"runtime"
 	"slices"
 	"syscall"
 
@@ -18,11 +19,18 @@ import (
 	"github.com/fallowmere/hopgate/internal/cli/command"
 )
 
+// heapSampleBytes is the allocation per sample of the heap profile. At the runtime's default, the samples' stack
+// traces take a hundredth of a busy replica's CPU.
+const defaultHeapSampleBytes, heapSampleBytes = 512 << 10, 4 << 20
+
 // Main runs the command line and exits. The binary has applications and the inbox application.
 // Every replica of a network must run a binary with the same applications.
 func Main(applications ...app.Application) {
 	if !slices.ContainsFunc(applications, func(application app.Application) bool { return application.Name() == inbox.Name }) {
 		applications = append([]app.Application{inbox.Application{}}, applications...)
+	}
+	if runtime.MemProfileRate == defaultHeapSampleBytes { // GODEBUG or the program may have set another rate.
+		runtime.MemProfileRate = heapSampleBytes
 	}
 	// The first signal stops the command gracefully. A second one ends the process.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
