@@ -44,7 +44,6 @@ func Publish(current *registry.Registry, topic statemachine.Topic, deliveries []
 		capacity += 16 + deliveries[index].GetMaxSize()
 	}
 	data := wire.AppendUint(append(make([]byte, 0, min(capacity, maxPublishedBytes)), Version), current.Revision())
-	var encoded []byte
 	headerSize := len(data)
 	for _, delivery := range deliveries {
 		profile := current.GetProfile(delivery.Link)
@@ -52,11 +51,12 @@ func Publish(current *registry.Registry, topic statemachine.Topic, deliveries []
 		if topic != TopicBatches && (topic != TopicWindowed && topic != TopicWindowedDeferred || !hasWindow) {
 			continue
 		}
-		encoded = encoded[:0]
-		if !hasWindow && len(data)+len(delivery.Body) <= maxPublishedBytes {
-			encoded = delivery.Append(encoded)
+		hasBody := !hasWindow && len(data)+len(delivery.Body) <= maxPublishedBytes
+		if data = wire.AppendUint(wire.AppendUint(data, delivery.Link), delivery.Sequence); hasBody {
+			data = delivery.AppendWithLength(data)
+		} else {
+			data = wire.AppendBytes(data, "")
 		}
-		data = wire.AppendBytes(wire.AppendUint(wire.AppendUint(data, delivery.Link), delivery.Sequence), encoded)
 	}
 	if len(data) == headerSize && topic != TopicBatches {
 		return nil

@@ -88,6 +88,12 @@ func (c *Context) Start(batch *verifier.Batch, eventIndex uint64) {
 // Finish ends the block.
 func (c *Context) Finish() { c.Batch, c.Effects, c.IsIncarnationEnded = nil, nil, false }
 
+// AppendFields appends the record persist.EncodeFields(fields) to queue. It overwrites Record.
+func (c *Context) AppendFields(queue statemachine.Queue, fields ...uint64) {
+	c.Record = persist.AppendFields(c.Record[:0], fields...)
+	queue.Append(c.Record)
+}
+
 // CheckApplication fails unless the registry has the application with name.
 func (c *Context) CheckApplication(name string) *ir.Error {
 	if c.Registry.GetApplication(name) == nil {

@@ -11,9 +11,9 @@ import (
 const maxDecidedAboveGap = 1 << 16
 
 // markUnknown gives ir.VerdictUnknown to each undecided sequence below next, which then never executes.
-func (s *inStream) markUnknown(next uint64) {
-	s.Decided.AddUnknown(1, next)
-	s.Waiting.recheckAll()
+func (d *Destination) markUnknown(stream *inStream, next uint64) {
+	stream.Decided.AddUnknown(1, next)
+	d.recheckWaiting(stream)
 }
 
 // loadBoundOutcome returns what the destination may report about a decided sequence: the outcome and the
@@ -42,7 +42,7 @@ func (d *Destination) PruneDigests() {
 		if above := &stream.Decided.Above; above.Rank(stream.SourceSettled) > maxDecidedAboveGap {
 			next, err := above.Select(maxDecidedAboveGap)
 			persist.CheckStored(err)
-			stream.markUnknown(next)
+			d.markUnknown(stream, next)
 		}
 	}
 }

@@ -31,14 +31,12 @@ func (s *inStream) loadSpan(index uint64) (span decisionSpan) {
 
 // IndexDecisions records that the history record at historyIndex has the decisions of the current block.
 func (d *Destination) IndexDecisions(historyIndex uint64) {
-	for _, stream := range d.state.InStreams {
-		if span := stream.span; span.high > 0 {
-			stream.HighestDecided = max(stream.HighestDecided, span.high)
-			stream.span = decisionSpan{}
-			stream.index.Append(persist.EncodeFields(historyIndex, span.low, span.high, stream.HighestDecided,
-				span.watermark))
-		}
+	for _, stream := range d.decidingStreams {
+		span := stream.span
+		stream.HighestDecided, stream.span = max(stream.HighestDecided, span.high), decisionSpan{}
+		d.block.AppendFields(stream.index, historyIndex, span.low, span.high, stream.HighestDecided, span.watermark)
 	}
+	d.decidingStreams = d.decidingStreams[:0]
 }
 
 // findSpan returns the first retained history record, of a span at or after minIndex, that may hold the

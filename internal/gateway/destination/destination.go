@@ -36,11 +36,15 @@ type Destination struct {
 	inStreams map[ir.Stream]*inStream
 	// acknowledgementsDueAt is at or before the DueAt of every pending acknowledgement.
 	acknowledgementsDueAt ir.Time
+	// mayHaveReady is set while any stream has Waiting.Ready messages, so that most blocks visit no idle stream.
+	mayHaveReady bool
 
 	// historyErr is the argument of StartBlock.
 	historyErr *ir.Error
 	// decisions are those of the current block.
 	decisions []ir.Decision
+	// decidingStreams are the streams of decisions.
+	decidingStreams []*inStream
 	// earlyCount is the number of messages that the block has stored for a predecessor.
 	earlyCount int
 }
@@ -52,7 +56,7 @@ func Open(
 ) *Destination {
 	d := &Destination{
 		block: context, restore: tracker, links: table, history: log, host: host, state: state,
-		inStreams: map[ir.Stream]*inStream{},
+		inStreams: map[ir.Stream]*inStream{}, mayHaveReady: true,
 	}
 	for _, stream := range d.state.InStreams {
 		d.attachInStream(stream)
@@ -71,7 +75,11 @@ func (d *Destination) FinishBlock() { d.decisions = collections.ResetSlice(d.dec
 
 // HasPendingWork reports whether waiting messages need another block at once.
 func (d *Destination) HasPendingWork() bool {
-	return len(d.state.Draining) > 0 ||
+	return len(d.state.Draining) > 0 || d.hasReady()
+}
+
+func (d *Destination) hasReady() bool {
+	return d.mayHaveReady &&
 		slices.ContainsFunc(d.state.InStreams, func(stream *inStream) bool { return !stream.Waiting.Ready.IsEmpty() })
 }
 
@@ -89,6 +97,6 @@ func (d *Destination) GetNextWake() ir.Time {
 // RecheckWaiting schedules every waiting message, after a revision that may have made it invalid.
 func (d *Destination) RecheckWaiting() {
 	for _, stream := range d.state.InStreams {
-		stream.Waiting.recheckAll()
+		d.recheckWaiting(stream)
 	}
 }

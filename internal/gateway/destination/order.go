@@ -98,6 +98,6 @@ func (d *Destination) releaseSuccessor(stream *inStream, header *ir.Header) {
 	var successor uint64
 	key := d.getStalledChannel(header).getSuccessorKey(header.ID.Sequence)
 	if persist.DecodeFields(d.block.Store.Get(key), &successor, new(uint64)) {
-		stream.Waiting.Ready.Add(successor)
+		d.markReady(stream, successor)
 	}
 }

@@ -174,6 +174,9 @@ func (d *Destination) decide(stream *inStream, packet *ir.Packet, header *ir.Hea
 	} else {
 		d.block.Totals.Failed++
 	}
+	if stream.span.high == 0 {
+		d.decidingStreams = append(d.decidingStreams, stream)
+	}
 	stream.span.add(sequence, stream.Decided.Watermark)
 	stream.Decided.Add(sequence, outcome.Verdict)
 	d.releaseSuccessor(stream, header)

@@ -12,7 +12,7 @@ func (d *Destination) closeEarlierIncarnations(stream *inStream, settled uint64)
 		return
 	}
 	if offset := d.block.GetSequenceOffset(stream.Stream.Source, settled); offset > stream.Decided.Watermark {
-		stream.markUnknown(offset + 1)
+		d.markUnknown(stream, offset + 1)
 	}
 }
 
@@ -27,7 +27,7 @@ func (d *Destination) ApplyStreamEnds(ends *ir.StreamEnds) *ir.Error {
 		if first := stream.Decided.Watermark + 1; first < end.Next {
 			lost := inspect.SequenceRange{Stream: stream.Stream, First: first, Last: end.Next - 1}
 			d.restore.AddUnknownRange(lost)
-			stream.markUnknown(end.Next)
+			d.markUnknown(stream, end.Next)
 		}
 	}
 	if d.block.HasRulesV3() {

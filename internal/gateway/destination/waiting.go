@@ -49,10 +49,17 @@ func (w *waitingSets) getReason(sequence uint64) waitReason {
 	return 0
 }
 
-// recheckAll schedules every waiting message, for verdicts that were added without a decision.
-func (w *waitingSets) recheckAll() {
-	w.Ready.Or(&w.Early.Bitmap)
-	w.Ready.Or(&w.Deferred.Bitmap)
+// markReady schedules the waiting message with sequence.
+func (d *Destination) markReady(stream *inStream, sequence uint64) {
+	stream.Waiting.Ready.Add(sequence)
+	d.mayHaveReady = true
+}
+
+// recheckWaiting schedules every waiting message of stream, for verdicts that were added without a decision.
+func (d *Destination) recheckWaiting(stream *inStream) {
+	stream.Waiting.Ready.Or(&stream.Waiting.Early.Bitmap)
+	stream.Waiting.Ready.Or(&stream.Waiting.Deferred.Bitmap)
+	d.mayHaveReady = true
 }
 
 // waitingMessage is a stored attempt. It counts size bytes against owner's share of a quota.
@@ -121,7 +128,7 @@ func (d *Destination) storeWaiting(
 		d.host.Find(header.ID.Application).AddDeferredMessage(d.block.Time)
 		d.storeDeferralReason(header.ID)
 	case waitBudget:
-		stream.Waiting.Ready.Add(sequence)
+		d.markReady(stream, sequence)
 	}
 	return nil
 }
@@ -199,6 +206,9 @@ func (d *Destination) DrainWaiting() {
 	defer d.block.Work.SetClass(d.block.Work.SetClass(block.WorkWaiting))
 	d.retryDeferredMessages()
 	d.drainChannelsV1()
+	if d.mayHaveReady = d.hasReady(); !d.mayHaveReady {
+		return
+	}
 	remaining, limit := block.MaxDrainedPerBlock, block.WorkLimits[block.WorkWaiting]
 	if d.block.HasRulesV3() {
 		// While a channel has early messages, each arrival is early too, so more must leave than arrive. Those

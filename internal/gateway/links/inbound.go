@@ -20,6 +20,8 @@ type inboundLink struct {
 	// arrivals has the sender's height and this ledger's height and time of recent batches. Its end
 	// is the number of consumed batches.
 	arrivals statemachine.Queue
+	// protocolState is the last result of reuseLinkState.
+	protocolState *protocol.Link
 }
 
 func (l *inboundLink) getCursor() uint64 { return l.arrivals.Next() - 1 + l.SkippedCount }
@@ -72,12 +74,25 @@ func (t *Table) NewLinkState(link ir.LinkID) *protocol.Link {
 	}
 }
 
+// reuseLinkState returns NewLinkState in memory that the link's next delivery reuses.
+func (t *Table) reuseLinkState(id ir.LinkID) *protocol.Link {
+	link := t.inbound[id]
+	if link == nil {
+		return t.NewLinkState(id)
+	}
+	if link.protocolState == nil || link.protocolState.Profile != t.block.Registry.GetProfile(id) {
+		link.protocolState = t.NewLinkState(id)
+	}
+	link.protocolState.Now, link.protocolState.ClockSteps = t.block.Time, t.block.ClockSteps
+	return link.protocolState
+}
+
 // AcceptDelivery advances the link's cursor and its protocol past a verified delivery with packetCount packets.
 func (t *Table) AcceptDelivery(delivery *ir.Delivery, checkpoint ir.Checkpoint, packetCount int) *ir.Error {
 	if err := CheckSequence(delivery, t.GetCursor(delivery.Link)); err != nil {
 		return err
 	}
-	linkState := t.NewLinkState(delivery.Link)
+	linkState := t.reuseLinkState(delivery.Link)
 	rules := t.block.Protocols[linkState.Profile.Link.Protocol]
 	if err := rules.CheckDelivery(linkState, checkpoint); err != nil {
 		return err
@@ -89,7 +104,7 @@ func (t *Table) AcceptDelivery(delivery *ir.Delivery, checkpoint ir.Checkpoint, 
 		t.block.Emit(&event.Event{Kind: event.Accepted, Claim: event.NewClaim(delivery.Link, checkpoint)})
 	}
 	link := t.openInbound(delivery.Link)
-	link.arrivals.Append(persist.EncodeFields(checkpoint.Height, t.block.Height, uint64(t.block.Time)))
+	t.block.AppendFields(link.arrivals, checkpoint.Height, t.block.Height, uint64(t.block.Time))
 	link.AcceptedAt = t.block.Time
 	link.Packets += uint64(packetCount)
 	return nil

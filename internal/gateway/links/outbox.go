@@ -106,9 +106,9 @@ func (t *Table) StoreBatches(deliveries []*ir.Delivery) {
 }
 
 func (t *Table) appendBatch(delivery *ir.Delivery, age ir.Duration) {
-	t.block.Record = delivery.Append(t.block.Record[:0])
 	l := t.outbound[delivery.Link]
-	l.timestamps.Append(persist.EncodeFields(delivery.Checkpoint.Height, uint64(delivery.Checkpoint.Time)))
+	t.block.AppendFields(l.timestamps, delivery.Checkpoint.Height, uint64(delivery.Checkpoint.Time))
+	t.block.Record = delivery.Append(t.block.Record[:0])
 	var index uint64
 	if l.batches.First() < l.batches.Next() {
 		age = max(age, delivery.Checkpoint.Time.Sub(l.OldestTime))

@@ -17,7 +17,11 @@ func CheckStored(err error) {
 
 // EncodeFields returns a value that holds fields.
 func EncodeFields(fields ...uint64) []byte {
-	value := make([]byte, 0, 6*len(fields))
+	return AppendFields(make([]byte, 0, 6*len(fields)), fields...)
+}
+
+// AppendFields appends what EncodeFields returns.
+func AppendFields(value []byte, fields ...uint64) []byte {
 	for _, field := range fields {
 		value = wire.AppendUint(value, field)
 	}

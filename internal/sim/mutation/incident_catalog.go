@@ -69,7 +69,7 @@ func listIncidentBugs() []Mutation {
 				Old:  "(restoreTerm, r.proof.index)", New: "(restoreTerm, r.committer.index)",
 			}),
 		newMutation("restore_executes_again", sim.CheckExecution,
-			editGateway("destination/stream_ends.go", "stream.markUnknown(end.Next)", "")),
+			editGateway("destination/stream_ends.go", "d.markUnknown(stream, end.Next)", "")),
 		newMutation("restore_ignores_scope", sim.CheckResponse,
 			editGateway("restore/lost_work.go", "transaction.Incarnation < current:", "false:")),
 		newMutation("foreign_disk_accepted", sim.CheckForeignDisk,
