@@ -12,7 +12,7 @@ func (d *Destination) closeEarlierIncarnations(stream *inStream, settled uint64)
 		return
 	}
 	if offset := d.block.GetSequenceOffset(stream.Stream.Source, settled); offset > stream.Decided.Watermark {
-		d.markUnknown(stream, offset + 1)
+		d.markUnknown(stream, offset+1)
 	}
 }
 

@@ -24,9 +24,9 @@ type sendPlan struct {
 }
 
 type plannedSend struct {
-	stream      *outStream
-	group       group
-	header      ir.Header
+	stream *outStream
+	group  group
+	header ir.Header
 	// message has only its Payload until saveMessage.
 	message     backlog.Message
 	payloadHash ir.Hash
