@@ -22,6 +22,9 @@ The cursor now has its record's block time, as a Raft entry has its term. One co
 
 A filtered reader gets pages without outcomes. Without them, a sender with few messages would keep an old cursor, and get `pruned` although it missed nothing.
 
+An empty log first returned an empty cursor, which means "the oldest retained outcome". A service that started before the first outcome, and came back after a pruning, got 359 of 2,000 outcomes and no error.
+An empty log now returns a cursor for the position before its first record.
+
 ## Waits
 
 The outcome log cannot serve `WaitForOutcome`. That returns at the destination's decision, also while the source is down, and an acknowledgement can take another challenge window.

@@ -72,6 +72,12 @@ func (r *outcomeReader) getNextIndex() uint64 {
 	return r.cursor.Index
 }
 
+// needsFirstCursor reports whether the reader has no cursor, and the log has never had a record. Without a cursor it
+// could not notice that the first records are pruned before its next read.
+func (r *outcomeReader) needsFirstCursor(page *inspect.Page) bool {
+	return r.cursor.Ledger == 0 && page.Next == 1
+}
+
 func (r *outcomeReader) newLostError() *ir.Error {
 	return ir.Errorf(ir.CodeCursorAhead, "the outcome log does not have the cursor %s: the ledger was restored from an "+
 		"earlier backup, and may settle messages again, or the cursor is of another network; %s", r.cursor, outcomeGapRemedy)
@@ -82,7 +88,7 @@ func (r *outcomeReader) checkBounds(page *inspect.Page) *ir.Error {
 	switch index := r.getNextIndex(); {
 	case r.cursor.Index >= page.Next:
 		return r.newLostError()
-	case index > 0 && page.First > index:
+	case r.cursor.Ledger != 0 && page.First > max(index, 1):
 		return ir.Errorf(ir.CodePruned, "the outcomes after the cursor %s are no longer retained; read the statuses of "+
 			"your open messages, and %s", r.cursor, outcomeGapRemedy)
 	}
@@ -113,6 +119,9 @@ func (r *outcomeReader) readPage(ctx context.Context, page outcomePage) (outcome
 	}
 	if err := r.checkBounds(&page.Page); err != nil { // loadPage may have located the page again.
 		return nil, err
+	}
+	if r.needsFirstCursor(&page.Page) {
+		r.cursor.Ledger = r.server.Ledger
 	}
 	var record outcomelog.Record
 	size := 0
@@ -186,7 +195,7 @@ func (s *server) FollowOutcomes(
 	return serveFeed(ctx, s, feed[outcomePage]{
 		poll: func(gateway inspect.Gateway) (outcomePage, bool, *ir.Error) {
 			page, err := reader.locatePage(ctx, gateway)
-			return page, len(page.Ranges) > 0, err
+			return page, len(page.Ranges) > 0 || reader.needsFirstCursor(&page.Page), err
 		},
 		send: func(page outcomePage) error {
 			outcomes, err := reader.readPage(ctx, page)

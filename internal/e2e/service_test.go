@@ -185,7 +185,20 @@ func TestOutcomeCursorSurvivesARestoreOrReportsItsGap(t *testing.T) {
 			n.MustRun("chaos", action, fmt.Sprint("alpha-r", number))
 		}
 	}
-	retained := settleMessage("")
+	var firstCursors []string
+	errEnough := errors.New("the reader has a cursor")
+	for _, readOutcomes := range []func(context.Context, string, client.OutcomeFilter, string, func(client.OutcomePage) error) error{
+		sdk.ListOutcomes, sdk.FollowOutcomes,
+	} {
+		err := readOutcomes(ctx, "alpha", client.OutcomeFilter{}, "", func(page client.OutcomePage) error {
+			firstCursors = append(firstCursors, page.Cursor)
+			return errEnough
+		})
+		if !errors.Is(err, errEnough) {
+			t.Fatalf("a read of the empty log has the error %v, expected a page with a cursor", err)
+		}
+	}
+	retained := settleMessage(firstCursors[0])
 	forEachReplica("snapshot")
 	n.MustRun("up")
 	lost := settleMessage(retained.Cursor)
@@ -204,4 +217,9 @@ func TestOutcomeCursorSurvivesARestoreOrReportsItsGap(t *testing.T) {
 		n.MustRun("send", "--from", "alpha", "--to", "beta", "--payload", "x") // Only a block prunes.
 		return getCode(replacement.Cursor) == ir.CodePruned
 	})
+	for _, cursor := range firstCursors {
+		if code := getCode(cursor); code != ir.CodePruned {
+			t.Errorf("the cursor %q of the empty log has the code %q, expected pruned", cursor, code)
+		}
+	}
 }

@@ -37,7 +37,7 @@ func TestRecordsHoldEveryEntryInOrder(t *testing.T) {
 }
 
 func TestParseCursorAcceptsOnlyTheTextOfACursor(t *testing.T) {
-	for _, expected := range []outcomelog.Cursor{{}, {Ledger: 1, Index: 2, Time: 3, Count: 4}} {
+	for _, expected := range []outcomelog.Cursor{{}, {Ledger: 1}, {Ledger: 1, Index: 2, Time: 3, Count: 4}} {
 		if cursor, err := outcomelog.ParseCursor(expected.String()); err != nil || cursor != expected {
 			t.Errorf("the cursor %q was parsed as %v with the error %v", expected, cursor, err)
 		}
