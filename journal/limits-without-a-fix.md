@@ -25,6 +25,16 @@ A first bundle is a copy by design, and its second installation has the files of
 and `ledger finish-restore` after the hosts have started. That is sound. It was not built, because it makes every documented deployment and every `ledger add` on several hosts wait for a new command,
 to protect hosts that have all lost their disks and are rebuilt from a kept first bundle instead of a backup. Later bundles have no `INITIAL`.
 
+A second review looked for a fix without a new command.
+
+| Option | Verdict |
+|---|---|
+| A neighbour or a surviving host knows that the ledger has run | Neighbours already show its checkpoints and batches. More would need a replicated record of each ledger's start, and does nothing when every host is emptied, because no documented step reaches the hosts between `bundle` and their service |
+| The operator's directory refuses | It is not asked, and clients use their own bundles |
+| **The mark has its creation time, and counts as a copy after 24 hours** | Chosen. A rebuild from a kept bundle or machine image is then an ordinary start on copies, with the same remedies. A first start that late costs one `--force-recovery`, and a single late host nothing, because it catches up from the originals |
+
+Within those 24 hours, or on hosts whose clocks are that far behind, the second installation equals the first, which must serve. Only the extra command could end that.
+
 ## An earlier SDK's resend after a reconciliation: fixed
 
 The resend and a new write differ in the signing key, if the operator rotates it. See [writes-are-scoped-by-incarnation.md](writes-are-scoped-by-incarnation.md).

@@ -35,7 +35,19 @@ The rewritten test of the witness path showed that. The truncation now marks suc
 The permit is consumed before the campaign. A crash between the two loses it, which costs another restore. The other order could release copies twice.
 
 A restore of a ledger with enough originals, or with a forced recovery, needs no permit, and its leader discards it. A leader on another host cannot, so `ledger finish-restore` discards it too.
-An operator who omits that step keeps an unused permit. It releases later copies only if that operator then runs the command instead of a restore.
-Requiring the permit on originals would close that, but a group with enough originals sets the data of an unverified term aside, by design.
+
+## An unused permit
+
+An operator who omitted that step kept the permit, and nothing showed it: the ledger served, and `health --strict` passed. After the next return to a backup, `health` called the ledger "restored on other hosts"
+and advised `ledger finish-restore`. On real processes, that remedy gave one ID to two messages.
+
+| Option | Verdict |
+|---|---|
+| Require the permit on originals too | Sound, but not built. A group with enough originals sets the data of an unverified term aside, so it needs a second waiting state, and a ledger that runs through its restore would stop |
+| Refuse the permit if the copies have served in its incarnation | Not built. It misses a backup from before the restore, and the terms that show it may be compacted |
+| A finding for an unused permit | It leaves the wrong remedy in place |
+| **`health` discards the permit of a ledger that serves, and a permit expires after 24 hours** | Chosen. The procedure ends with `health`, and the expiry covers an operator who skips that too |
+
+What remains needs both steps to be skipped in that directory, a second rollback within the day, and `finish-restore` in place of its restore.
 
 A volume snapshot of the directory between `ledger restore` and the start keeps the permit, as it keeps every other identity.

@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/fallowmere/hopgate/internal/atomicfile"
 	"github.com/fallowmere/hopgate/internal/keys"
@@ -206,7 +207,7 @@ func (b *Bundler) writeInitialMark(staging netdir.Directory, name string, option
 	case err != nil:
 		return err
 	case isPermitted || options.RepeatsMarks:
-		return staging.SavePortableInitialMark(name)
+		return staging.SavePortableInitialMark(name, time.Now())
 	case options.OnOmittedMark != nil:
 		options.OnOmittedMark()
 	}

@@ -4,9 +4,20 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/fallowmere/hopgate/client"
 	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
+
+// discardUnusedPermit consumes the restore permit of a ledger that serves in its new incarnation, as one on original
+// disks does without it. After a later rollback that permit would release the copies, and a remedy would name it.
+func (o *Observer) discardUnusedPermit(record *registry.Ledger, overview *client.Overview) {
+	incarnation := ir.Incarnation(overview.GetRestore().GetIncarnation())
+	if incarnation > 0 && overview.GetRollback() == nil {
+		_, _ = o.directory.ConsumeRestorePermit(record.Name, incarnation) // A permit in a read-only directory expires.
+	}
+}
 
 func (d *diagnosis) awaitsRestore(record *registry.Ledger) bool {
 	return slices.ContainsFunc(d.listBlockers(record), func(b ledger.Blocker) bool { return b.Reason == ledger.BlockCopy })

@@ -9,27 +9,30 @@ import (
 )
 
 // fetchForkedRegistry returns the registry of the ledger called name if it conflicts with the observer's, and otherwise
-// nil. installedNumber is the number of the ledger's last revision.
-func (o *Observer) fetchForkedRegistry(ctx context.Context, name string, installedNumber uint64) *registry.Registry {
+// nil. installedNumber is the number of the ledger's last revision. It has its own timeout, because a forked ledger
+// can use up installationTimeout.
+func (o *Observer) fetchForkedRegistry(ctx context.Context, name string, installedNumber uint64) (*registry.Registry, error) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
 	known := o.Client.Registry()
 	number := min(installedNumber, known.Revision()) // That revision binds the earlier ones by hash.
 	if number == 0 {
-		return nil
+		return nil, nil
 	}
 	_, page, err := o.Client.ListRevisions(ctx, name, number-1)
 	if err != nil || len(page) == 0 || bytes.Equal(page[0], known.Revisions()[number-1]) {
-		return nil
+		return nil, err
 	}
 	installed := known.Genesis()
 	for installed.Revision() < installedNumber {
 		if _, page, err = o.Client.ListRevisions(ctx, name, installed.Revision()); err != nil || len(page) == 0 {
-			return nil
+			return nil, err
 		}
 		if installed, err = installed.ApplyAll(page); err != nil {
-			return nil
+			return nil, err
 		}
 	}
-	return installed
+	return installed, nil
 }
 
 // diagnoseFork returns the problem of the ledger called name, whose registry installed conflicts with the observer's.

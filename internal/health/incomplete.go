@@ -22,6 +22,7 @@ func (d *diagnosis) diagnoseIncompleteLists(ledger *registry.Ledger) (findings [
 	}
 	addFinding(KindEvidence, "refusals", d.Ledgers[ledger.Name].RefusalsErr)
 	addFinding(KindChannel, "stalled and closed channels", d.Ledgers[ledger.Name].ChannelsErr)
+	addFinding(KindRegistry, "revisions", d.Ledgers[ledger.Name].RevisionsErr)
 	return findings
 }
 

@@ -21,10 +21,11 @@ func TestDiagnosisSaysWhichListsAreIncomplete(t *testing.T) {
 		}}
 	}
 	for expected, change := range map[string]func(*health.LedgerObservation){
-		"refusals of A is incomplete: reset": func(o *health.LedgerObservation) { o.RefusalsErr = errors.New("reset") },
-		"channels of A is incomplete: reset": func(o *health.LedgerObservation) { o.ChannelsErr = errors.New("reset") },
-		"refused 1 forgery":                  func(o *health.LedgerObservation) { o.Refusals = listForgery(1) },
-		"refused at least 1 forgery":         func(o *health.LedgerObservation) { o.Refusals = listForgery(9000) },
+		"refusals of A is incomplete: reset":  func(o *health.LedgerObservation) { o.RefusalsErr = errors.New("reset") },
+		"channels of A is incomplete: reset":  func(o *health.LedgerObservation) { o.ChannelsErr = errors.New("reset") },
+		"revisions of A is incomplete: reset": func(o *health.LedgerObservation) { o.RevisionsErr = errors.New("reset") },
+		"refused 1 forgery":                   func(o *health.LedgerObservation) { o.Refusals = listForgery(1) },
+		"refused at least 1 forgery":          func(o *health.LedgerObservation) { o.Refusals = listForgery(9000) },
 	} {
 		observed := newHealthyObservation(current)
 		ledger := observed.Ledgers["A"]

@@ -55,6 +55,8 @@ type LedgerObservation struct {
 	RefusalsErr, ChannelsErr error
 	// ForkedRegistry is the ledger's registry if one of its revisions differs from the observer's, and otherwise nil.
 	ForkedRegistry *registry.Registry
+	// RevisionsErr says why the ledger's revisions are not compared with the observer's.
+	RevisionsErr error
 }
 
 // ProcessObservation is the result of a process's probe, and what the directory shows if the probe failed.
@@ -94,6 +96,8 @@ func (o *Observer) ObserveNetwork(ctx context.Context, window time.Duration) Obs
 	observed.Ledgers = collectByName(observed.Registry.Records().Ledgers, ledgerConcurrency,
 		func(ledger registry.Ledger) (string, LedgerObservation) {
 			observed := o.observeLedger(ctx, ledger.Name, observed.Registry.Revision())
+			observed.ForkedRegistry, observed.RevisionsErr = o.fetchForkedRegistry(ctx, ledger.Name, observed.Overview.GetRevision())
+			o.discardUnusedPermit(&ledger, observed.Overview)
 			ctx, cancel := context.WithTimeout(ctx, channelListTimeout)
 			defer cancel()
 			observed.ChannelsErr = o.Client.CompleteChannels(ctx, observed.Overview)
@@ -141,7 +145,6 @@ func (o *Observer) observeLedger(ctx context.Context, name string, revision uint
 	if len(observed.Overview.GetRefusals()) > 0 {
 		observed.Refusals, observed.RefusalsErr = o.ReadRefusals(ctx, name)
 	}
-	observed.ForkedRegistry = o.fetchForkedRegistry(ctx, name, observed.Overview.GetRevision())
 	group.Wait()
 	return observed
 }

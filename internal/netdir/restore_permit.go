@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"time"
 
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -15,7 +16,8 @@ const FinishRestorePath = "/finish-restore"
 
 // A restore permit lets a ledger start one incarnation from copied disks, once. The restore's revision cannot, because
 // it is the same when the copies are put back a second time. Only the directory of the restore has the permit. The file
-// contains its own identity, so no copy of it is valid.
+// contains its own identity, so no copy of it is valid. A ledger on original disks serves without it, and a leader on
+// another host cannot discard it then, so it also expires after startValidity.
 
 func (d Directory) getRestorePermitPath(ledger string, incarnation ir.Incarnation) string {
 	return d.join("run", fmt.Sprintf("%s.restore-permit.%d", ledger, incarnation))
@@ -33,7 +35,12 @@ func (d Directory) HasRestorePermit(ledger string, incarnation ir.Incarnation) b
 		return false
 	}
 	defer file.Close()
-	return containsOwnIdentity(file)
+	return isValidPermit(file)
+}
+
+func isValidPermit(file *os.File) bool {
+	status, err := file.Stat()
+	return err == nil && time.Since(status.ModTime()) < startValidity && containsOwnIdentity(file)
 }
 
 // ConsumeRestorePermit durably invalidates the permit of SaveRestorePermit, and reports whether it was valid. Of
@@ -42,7 +49,7 @@ func (d Directory) ConsumeRestorePermit(ledger string, incarnation ir.Incarnatio
 	file, err := os.OpenFile(d.getRestorePermitPath(ledger, incarnation), os.O_RDWR, 0)
 	if err == nil {
 		defer file.Close()
-		if !containsOwnIdentity(file) {
+		if !isValidPermit(file) {
 			return false, nil
 		}
 		// The truncation also invalidates a backup that is a hard link.

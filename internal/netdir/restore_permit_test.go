@@ -1,13 +1,16 @@
 package netdir
 
 import (
+	"errors"
+	"os"
 	"os/exec"
 	"testing"
+	"time"
 
 	"github.com/fallowmere/hopgate/ir"
 )
 
-func TestRestorePermitSurvivesNeitherACopyNorItsUse(t *testing.T) {
+func TestRestorePermitSurvivesNeitherACopyNorItsUseNorADay(t *testing.T) {
 	t.Parallel()
 	root := t.TempDir()
 	runShell := func(script string) {
@@ -35,4 +38,13 @@ func TestRestorePermitSurvivesNeitherACopyNorItsUse(t *testing.T) {
 	requirePermit("original", 1, true)
 	requirePermit("original", 1, false)
 	requirePermit("linked", 1, false)
+
+	for age, expected := range map[time.Duration]bool{23 * time.Hour: true, 25 * time.Hour: false} {
+		directory := Directory(root + "/original")
+		err := directory.SaveRestorePermit("a", 2)
+		if err = errors.Join(err, os.Chtimes(directory.getRestorePermitPath("a", 2), time.Time{}, time.Now().Add(-age))); err != nil {
+			t.Fatal(err)
+		}
+		requirePermit("original", 2, expected)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/internal/testnet"
@@ -14,7 +15,7 @@ func copyUnstartedNetwork(t *testing.T, source *testnet.Network) *testnet.Networ
 	t.Helper()
 	host := copyNetwork(t, source)
 	for name := range netdir.MapReplicasToLedgers(source.LoadRegistry()) {
-		host.RequireNoError(host.Directory.SavePortableInitialMark(name))
+		host.RequireNoError(host.Directory.SavePortableInitialMark(name, time.Now()))
 	}
 	return host
 }

@@ -5,6 +5,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/fallowmere/hopgate/internal/health"
 	"github.com/fallowmere/hopgate/internal/knownissue"
@@ -77,7 +78,7 @@ func TestRemedyForStoppedReplicasWorksOnTheirHosts(t *testing.T) {
 }
 
 // A host gets its first bundle as a copy, so the second copy has the files of the first.
-func TestKnownIssueFirstBundleThatIsInstalledAgainReusesIDs(t *testing.T) {
+func TestKnownIssueFirstBundleThatIsInstalledTwiceInADayReusesIDs(t *testing.T) {
 	t.Parallel()
 	network, bundle := testnet.Init(t, testnet.Options{Topology: pairTopology}), t.TempDir()+"/bundle"
 	network.MustRun("bundle", "--host", "local", "--output", bundle)
@@ -89,5 +90,25 @@ func TestKnownIssueFirstBundleThatIsInstalledAgainReusesIDs(t *testing.T) {
 		ids = append(ids, network.MustRun("send", "--from", "a", "--to", "b", "--payload", "x"))
 		host.MustRun("down")
 	}
-	knownissue.Expect(t, ids[0] == ids[1], "a first bundle that is installed on every host again starts the ledgers anew")
+	knownissue.Expect(t, ids[0] == ids[1], "a first bundle that is installed on every host twice in a day starts the ledgers anew")
+}
+
+func TestFirstBundleOfAnEarlierDayStartsALedgerOnlyByForce(t *testing.T) {
+	t.Parallel()
+	network, host := testnet.Init(t, testnet.Options{Topology: pairTopology}), testnet.New(t, "")
+	bundle := netdir.Directory(t.TempDir() + "/bundle")
+	network.MustRun("bundle", "--host", "local", "--output", string(bundle))
+	for name := range netdir.MapReplicasToLedgers(network.LoadRegistry()) {
+		content, err := os.ReadFile(bundle.GetInitialMarkPath(name))
+		network.RequireNoError(err)
+		createdAt, err := time.Parse(time.RFC3339, string(content))
+		network.RequireNoError(err)
+		network.RequireNoError(bundle.SavePortableInitialMark(name, createdAt.Add(-25*time.Hour)))
+	}
+	copyDirectory(t, bundle, host.Directory)
+	requireFailure(t, host.Run("up"), "--force-recovery")
+	requireFailure(t, network.Run("send", "--from", "a", "--to", "b", "--payload", "x", "--request-timeout", "1s"), "")
+	host.MustRun("down")
+	host.MustRun("up", "--force-recovery")
+	sendMessage(network)
 }

@@ -119,7 +119,6 @@ func startWithOmittedHandover(t *testing.T, isConfirmed bool) (first, second *te
 	return first, second
 }
 
-// waitForHealthText repeats health, which reports no fork if its read of a ledger's revisions fails.
 func waitForHealthText(t *testing.T, network *testnet.Network, expected string) {
 	t.Helper()
 	testnet.WaitUntil(t, "health prints "+expected, func() bool { return strings.Contains(network.Run("health").Stdout, expected) })

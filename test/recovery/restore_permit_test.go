@@ -97,3 +97,21 @@ func TestFinishRestoreReleasesOtherHostsOnce(t *testing.T) {
 	f.startWaitingLedger("a")
 	operator.requireFailure("`hopgate ledger restore a`", "ledger finish-restore a")
 }
+
+func TestPermitOfALedgerThatServedWithoutItReleasesNoLaterCopies(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.requireExecution()
+	operator := f.copyOperatorDirectory()
+	operator.runCommand("ledger restore a") // a keeps running on its original disks.
+	testnet.WaitUntil(t, "the restore is complete", func() bool {
+		report := operator.Run("health", "--json")
+		return report.ExitCode == 0 && !strings.Contains(report.Stdout, "restore_pending")
+	})
+	f.backUpDisks()
+	f.runCommand("down", f.LoadRegistry().GetLedgerByName("a").Relayers...)
+	f.requireNextID("a/b/inbox/10000000000001")
+	f.rollBackDisks()
+	f.startWaitingLedger("a")
+	operator.requireFailure("`hopgate ledger restore a`", "ledger finish-restore a")
+}
