@@ -153,6 +153,32 @@ func TestLostBatchStopsALedgerWhenItsSkippedWitnessReturns(t *testing.T) {
 	}
 }
 
+// The followers may not have recorded the service yet, and the successor then waits for the witness instead of stopping.
+func TestLostBatchEndsTheServiceOfASuccessorThatFollowsASkipAtOnce(t *testing.T) {
+	for _, delay := range []time.Duration{0, 100 * time.Millisecond, 300 * time.Millisecond, 600 * time.Millisecond} {
+		t.Run(fmt.Sprintf("delay=%v", delay), func(t *testing.T) {
+			t.Parallel()
+			n, disks := startWithoutCheckpoints(t, "committee")
+			lost := n.saveMessage(alpha, "lost")
+			n.waitForVerdict(lost)
+			others := slices.Concat(n.listRelayers(), n.listReplicas(beta))
+			n.powerOff(others)
+			n.restartFrom(disks)
+			n.requireWait(alpha, ledger.Blocker{Ledger: beta, Reason: ledger.BlockSilent})
+			n.skipWitness(alpha, beta)
+			n.callAlpha()
+			n.World.RunFor(delay)
+			n.Start(n.GetLeader(alpha))
+			n.World.Filter = nil
+			n.startAll(others)
+			n.World.RunFor(20 * time.Second)
+			if _, blockers := n.findWaitingLeader(alpha); !slices.ContainsFunc(blockers, ledger.Blocker.IsContradiction) {
+				n.waitUntil("alpha stops", n.isAlphaStopped)
+			}
+		})
+	}
+}
+
 // forgeDeliveryAt makes beta accept a batch of a block that alpha never had, with blockTime.
 func (n *pair) forgeDeliveryAt(blockTime ir.Time) {
 	link := n.getAlphaProfile().ID
