@@ -20,6 +20,6 @@ These Go tests changed.
 | `TestRemedyOfHealthEndsTheForkOfAnOmittedHandover` | `TestRemedyOfHealthEndsTheForkOfALostHandover`. That handover is final, and the test also checks that the replaced key stops nothing |
 | TypeScript's "replaced operators cannot omit their handover" | `branches.json` |
 | Two tests that count the revisions after a rotation | They expect its confirmation too |
-| `TestKnownIssueCopyFromBeforeTheFirstStartReusesIDs` | `TestCopyFromBeforeTheFirstStartServesOnlyAfterARestore`, and `TestKnownIssueFirstBundleThatIsInstalledAgainReusesIDs` for the rest |
+| `TestKnownIssueCopyFromBeforeTheFirstStartReusesIDs` | `TestCopyFromBeforeTheFirstStartServesOnlyAfterARestore`, and `TestKnownIssueFirstBundleThatIsInstalledTwiceInADayReusesIDs` for the rest |
 | `TestKnownIssueReconciliationAdmitsAResendAfterARestoreWithSlowClocks` | `TestReconciliationAdmitsNoResendAfterARestoreWithSlowClocks` |
 | Three gateway tests that admit an unscoped transaction after a reconciliation | They rotate the client first, and expect the refusal until then |
