@@ -280,6 +280,15 @@ func TestReportOfALedgerThatIsNoEndOfTheLinkIsIgnored(t *testing.T) {
 	expectEqual(t, "the hub of a new message", f.getFirstHub(newSend(beta)), "hub")
 }
 
+func (f *fixture) activateRulesV4() {
+	var changes registry.Records
+	for _, record := range f.Registry.Records().Ledgers {
+		record.RulesVersion = 4
+		changes.Ledgers = append(changes.Ledgers, record)
+	}
+	f.Revise(changes)
+}
+
 // Each delay leaves the groups of rules version 3 in another phase of their failover.
 func TestActivationOfRulesVersion4KeepsEveryMessage(t *testing.T) {
 	for _, delay := range []ir.Duration{ir.Second, 5 * ir.Second, 7 * ir.Second, 20 * ir.Second} {
@@ -296,12 +305,7 @@ func TestActivationOfRulesVersion4KeepsEveryMessage(t *testing.T) {
 			f.alpha.Execute(&ir.Cancel{ID: cancelled})
 			load.sendMessages(delay, 200)
 
-			var changes registry.Records
-			for _, record := range f.Registry.Records().Ledgers {
-				record.RulesVersion = 4
-				changes.Ledgers = append(changes.Ledgers, record)
-			}
-			f.Revise(changes)
+			f.activateRulesV4()
 			load.sendMessages(12*ir.Second, 200)
 			f.Run(2 * ir.Second)
 			expectEqual(t, "the executed count", f.beta.GetOverview(f.Now).Totals.Executed, uint64(load.sendCount))

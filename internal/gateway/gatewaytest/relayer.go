@@ -22,6 +22,8 @@ type Link struct {
 	Delay ir.Duration
 	// Filter, if set, makes the sender faulty: it seals its batches again with only the accepted packets.
 	Filter func(*ir.Packet) bool
+	// Replay, if set with Filter, returns earlier packets that the faulty sender appends to a batch.
+	Replay func() []*ir.Packet
 
 	// queue holds the batches after the receiver's final cursor, as they are relayed.
 	queue                           []queuedBatch
@@ -98,10 +100,14 @@ func (n *Network) ReplaceBody(delivery ir.Delivery, body []byte) *ir.Delivery {
 	return &delivery
 }
 
-func (n *Network) filterBatch(delivery *ir.Delivery, accepts func(*ir.Packet) bool) *ir.Delivery {
+func (n *Network) rewriteBatch(delivery *ir.Delivery, link *Link) *ir.Delivery {
 	packets, err := ir.DecodeBundle(n.Registry.Network(), delivery.Body)
 	n.check(err)
-	return n.ReplaceBody(*delivery, ir.EncodeBundle(slices.DeleteFunc(packets, func(packet *ir.Packet) bool { return !accepts(packet) })))
+	packets = slices.DeleteFunc(packets, func(packet *ir.Packet) bool { return !link.Filter(packet) })
+	if link.Replay != nil {
+		packets = append(packets, link.Replay()...)
+	}
+	return n.ReplaceBody(*delivery, ir.EncodeBundle(packets))
 }
 
 func (n *Network) relayOutboxes(sender *Ledger) {
@@ -170,7 +176,7 @@ func (n *Network) fillQueue(link *Link, receiver *Ledger, outbox linkquery.Outbo
 	for sequence := cursor + 1 + uint64(len(link.queue)); sequence < outbox.Next; sequence++ {
 		batch := queuedBatch{delivery: n.readBatch(link.ID, sequence)}
 		if link.Filter != nil {
-			batch.delivery = n.filterBatch(batch.delivery, link.Filter)
+			batch.delivery = n.rewriteBatch(batch.delivery, link)
 		}
 		if window := profile.Link.ChallengeWindow; window > 0 {
 			n.postClaim(receiver, profile, batch.delivery.Checkpoint)
