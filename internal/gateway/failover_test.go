@@ -115,12 +115,14 @@ func TestOrderedMessagesLeaveALossyHubBeforeTheirDeadlines(t *testing.T) {
 	expectEqual(t, "the count of failed messages", failedCount, 0)
 }
 
-func TestSearchFindsTheOnlyWorkingOneOfManyPaths(t *testing.T) {
-	const hubCount = 8
+// newManyHubNetwork joins the ledgers a and b through hubCount hubs, of which each has floorStep more finality delay
+// than the previous one. All but the last are down, without a report.
+func newManyHubNetwork(t *testing.T, hubCount, floorStep int) *gatewaytest.Network {
+	t.Parallel()
 	ledgers := "{name: a, replicas: 4, finality_delay_ms: 200}, {name: b, replicas: 4, finality_delay_ms: 200}"
 	var links string
 	for index := range hubCount {
-		ledgers += fmt.Sprintf(", {name: h%d, replicas: 4, finality_delay_ms: %d}", index, 200+100*index)
+		ledgers += fmt.Sprintf(", {name: h%d, replicas: 4, finality_delay_ms: %d}", index, 200+floorStep*index)
 		for _, end := range []string{"a", "b"} {
 			links += fmt.Sprintf("{between: [%s, h%d], protocol: light_client}, ", end, index)
 		}
@@ -129,6 +131,17 @@ func TestSearchFindsTheOnlyWorkingOneOfManyPaths(t *testing.T) {
 	for index := range hubCount - 1 {
 		network.GetLedger(fmt.Sprint("h", index)).IsDown = true
 	}
+	return network
+}
+
+func TestSearchPassesMoreFailedPathsThanAStreamKeepsOfWorkingOnes(t *testing.T) {
+	network := newManyHubNetwork(t, 40, 500)
+	network.GetLedger("a").Send(1, newSend(network.GetLedger("b").ID))
+	expectEqual(t, "the execution count", network.Finish(20*ir.Minute).Executed, 1)
+}
+
+func TestSearchFindsTheOnlyWorkingOneOfManyPaths(t *testing.T) {
+	network := newManyHubNetwork(t, 8, 100)
 	source, destination := network.GetLedger("a"), network.GetLedger("b")
 	send := newSend(destination.ID)
 	control := source.Send(1, send)[0]
@@ -138,4 +151,22 @@ func TestSearchFindsTheOnlyWorkingOneOfManyPaths(t *testing.T) {
 	getVerdict := func(id ir.MessageID) ir.Verdict { return destination.GetDestinationStatus(id).Outcome.Verdict }
 	expectEqual(t, "the verdict with the default timeout", getVerdict(control), ir.VerdictExecuted)
 	expectEqual(t, "the verdict with a timeout of 30 s", getVerdict(id), ir.VerdictExecuted)
+}
+
+// The first message is the sample of each round, so no timer would resend the second for minutes.
+func TestCancellationOfADeferredMessageWithoutAPathIsSentOnceThereIsOne(t *testing.T) {
+	f, send := newFixture(t), newPinnedSend(ir.Hour)
+	send.Payload = []byte("await:never")
+	id := f.alpha.Send(2, send)[1]
+	f.Run(10 * ir.Second)
+	replacement := *f.Registry.GetProfile(f.GetLink("alpha", "hub").ID).Link
+	replacement.ID = 100
+	f.reviseLink("alpha", "hub", func(link *registry.Link) { link.Removed = true })
+	expectCode(t, f.alpha.Execute(&ir.Cancel{ID: id})[0].Err, "")
+	link := f.GetLinkByID(replacement.ID)
+	link.IsCut = true // The scripted relayer learns of the link only when Revise returns.
+	f.Revise(registry.Records{Links: []registry.Link{replacement}})
+	link.IsCut = false
+	f.Run(5 * ir.Second)
+	f.expectVerdict(ir.VerdictCancelled, id)
 }

@@ -47,6 +47,9 @@ func (s *Scheduler) checkGroup(stream *Stream, group *Group) {
 			s.applyPathCondition(stream, group, f)
 		}
 	}
+	if group.Search.IsDeferred {
+		wake = min(wake, group.RouteExpiresAt)
+	}
 	wake = min(wake, s.checkParked(stream, group))
 	wake = min(wake, s.selectResendRoute(stream, group))
 	if !slices.ContainsFunc(group.Flights, func(f *flight) bool { return f.State != stateSent || !f.isFirst() }) {

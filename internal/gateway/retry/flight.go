@@ -33,6 +33,9 @@ const (
 // isInTransit reports whether the state has a timeout.
 func (s flightState) isInTransit() bool { return s <= stateOverdue }
 
+// isParked reports whether the message has arrived, and is resent only in the rounds of checkParked.
+func (s flightState) isParked() bool { return s >= stateStored }
+
 // flight is messages of a group that have the same state, and whose last attempts took one path. Those are either all
 // first attempts, whose times are in the messages and rise with their sequences, or were made at about the same time.
 // The number of flights thus does not grow with the backlog.

@@ -33,6 +33,7 @@ type Group struct {
 	// Route and Detour are valid before RouteExpiresAt, while TableVersion is State.Version.
 	RouteExpiresAt ir.Time
 	TableVersion   uint64
+	Search         searchState `json:",omitzero"`
 
 	// CheckAt and ProbeAt are when checkGroup and probePaths next have work, or ir.Never.
 	CheckAt, ProbeAt ir.Time

@@ -19,8 +19,9 @@ const (
 	// A failed path is not used again for minHoldDown, or for lossHoldDown if it loses only some attempts and so
 	// answers probes. The time doubles with each failure that follows the last within maxHoldDown of its end.
 	minHoldDown, lossHoldDown, maxHoldDown = 4 * ir.Second, 16 * ir.Second, 10 * ir.Minute
-	// maxPathRecords bounds Stream.Paths.
-	maxPathRecords = 32
+	// These bound the records in Stream.Paths. A failed path without a record looks untested, so a search among more
+	// than maxFailedPaths of them would return to the fastest ones and never reach the others.
+	maxWorkingPaths, maxFailedPaths = 32, 256
 )
 
 // condition ranks paths. A lower one is better.
@@ -73,14 +74,23 @@ func (stream *Stream) openPath(path ir.Path) *pathRecord {
 	if record != nil {
 		return record
 	}
-	if len(stream.Paths) >= maxPathRecords {
-		getLastUse := func(r *pathRecord) ir.Time { return max(r.AnsweredAt, r.FailedAt, r.LastProbe.Time) }
-		oldest := slices.MinFunc(stream.Paths, func(a, b *pathRecord) int { return cmp.Compare(getLastUse(a), getLastUse(b)) })
-		stream.Paths = slices.DeleteFunc(stream.Paths, func(r *pathRecord) bool { return r == oldest })
-	}
+	stream.evictPath(true, maxWorkingPaths)
+	stream.evictPath(false, maxFailedPaths)
 	record = &pathRecord{Path: path}
 	stream.Paths = append(stream.Paths, record)
 	return record
+}
+
+// evictPath deletes the least recently used record of the working or else the failed paths, if there are maxCount.
+func (stream *Stream) evictPath(isWorking bool, maxCount int) {
+	records := slices.DeleteFunc(slices.Clone(stream.Paths), func(r *pathRecord) bool {
+		return (r.Condition == conditionWorking) != isWorking
+	})
+	if len(records) >= maxCount {
+		getLastUse := func(r *pathRecord) ir.Time { return max(r.AnsweredAt, r.FailedAt, r.LastProbe.Time) }
+		oldest := slices.MinFunc(records, func(a, b *pathRecord) int { return cmp.Compare(getLastUse(a), getLastUse(b)) })
+		stream.Paths = slices.DeleteFunc(stream.Paths, func(r *pathRecord) bool { return r == oldest })
+	}
 }
 
 // GetRoundTrip returns the block time from an attempt over path until it is overdue.

@@ -30,6 +30,15 @@ func (group *Group) RequestAttempt(sequence uint64, path ir.Path) *ir.Error {
 	return nil
 }
 
+// DeferAttempt replaces a requested attempt of sequence that cannot be made now. It queues a parked message. Any other
+// has a timeout or is queued already.
+func (s *Scheduler) DeferAttempt(group *Group, sequence uint64) {
+	if f := group.findFlight(sequence); f.State.isParked() {
+		group.moveMessage(f, sequence, stateQueued)
+		group.CheckAt = s.block.Time
+	}
+}
+
 func (group *Group) findRequest(path ir.Path) *attemptRequest {
 	if index := slices.IndexFunc(group.Requests, func(r *attemptRequest) bool { return r.Path == path }); index >= 0 {
 		return group.Requests[index]
@@ -55,12 +64,16 @@ func (s *Scheduler) makeRequestedAttempts(stream *Stream, group *Group) {
 		}
 		s.block.Work.AddWork(block.KeyWork)
 		f := group.findFlight(sequence)
-		if f == nil || group.NoPath != nil && request.Path.Len() == 0 {
+		if f == nil {
+			continue
+		}
+		if group.NoPath != nil && request.Path.Len() == 0 {
+			s.DeferAttempt(group, sequence)
 			continue
 		}
 		group.closeFlights()
 		attempt, _ := stream.messages.MakeRequestedAttempt(group.Owner, sequence, cmp.Or(request.Path, group.Route.Path)) // a refused attempt counts as lost
-		if f.State == stateStored || f.State == stateDropped {
+		if f.State.isParked() {
 			s.trackRequestedAttempt(group, f, sequence, attempt)
 		}
 	}

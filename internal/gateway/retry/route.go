@@ -15,7 +15,19 @@ const (
 	equalFloorMargin, equalFloorDivisor = 250, 100
 	// routeLifetime bounds the age of a route while the preferred path has a fault, because recent answers count.
 	routeLifetime = 5 * ir.Second
+	// minSearchInterval separates a group's searches while the condition of its route is unchanged. An overloaded
+	// network reports a change in almost every block, and a search of each group for each would add to the overload.
+	minSearchInterval = ir.Second
 )
+
+// searchState is a group's last search for an alternate path.
+type searchState struct {
+	// At is its time, and Condition that of the route that it selected.
+	At        ir.Time
+	Condition condition `json:",omitempty"`
+	// IsDeferred is set while an event since then waits for minSearchInterval.
+	IsDeferred bool `json:",omitempty"`
+}
 
 // RefreshRoutes follows a revision. Each group searches its paths at its next send or timer.
 func (s *Scheduler) RefreshRoutes() {
@@ -39,7 +51,7 @@ func (s *Scheduler) UpdateRoute(stream *Stream, group *Group) {
 	if group.IsRouteStale {
 		s.findPreferredRoute(stream, group)
 	}
-	group.TableVersion, group.RouteExpiresAt, group.Detour = s.state.Version, ir.Never, routing.Route{}
+	group.TableVersion, group.RouteExpiresAt = s.state.Version, ir.Never
 	if len(group.Flights) > 0 {
 		group.CheckAt = s.block.Time
 	}
@@ -65,7 +77,11 @@ func (s *Scheduler) findPreferredRoute(stream *Stream, group *Group) {
 			}
 		}
 	}
-	group.Route = group.Preferred
+	group.usePreferredRoute()
+}
+
+func (group *Group) usePreferredRoute() {
+	group.Route, group.Detour, group.Search = group.Preferred, routing.Route{}, searchState{}
 }
 
 // Bit offsets of the parts of a penalty. The condition counts most.
@@ -110,26 +126,35 @@ func (s *Scheduler) getNearFloor(stream *Stream, preferred routing.Route) ir.Dur
 	return preferred.Floor + margin
 }
 
-// selectRoute sets Route to the best of the paths that are about as fast as the preferred one. If that is down, it
-// takes the Detour once the outage has lasted as long as the detour adds, which at most doubles the least delay.
+// selectRoute keeps the group on its preferred path while that is faultless, and otherwise searches if that is due.
 func (s *Scheduler) selectRoute(stream *Stream, group *Group) {
-	preferredPenalty := s.getPenalty(stream, group.Preferred.Path)
-	if isFaultless(preferredPenalty) {
-		group.Route = group.Preferred
-		return
+	now, search := s.block.Time, &group.Search
+	preferredPenalty, nearFloor := s.getPenalty(stream, group.Preferred.Path), s.getNearFloor(stream, group.Preferred)
+	group.RouteExpiresAt, search.IsDeferred = now.Add(routeLifetime), false
+	switch due := search.At.Add(minSearchInterval); {
+	case isFaultless(preferredPenalty):
+		group.usePreferredRoute()
+		group.RouteExpiresAt = ir.Never
+	case group.Route.Floor <= nearFloor && isFaultless(s.getPenalty(stream, group.Route.Path)):
+		group.Detour = routing.Route{}
+	case now < due && s.getCondition(stream, group.Route.Path) == search.Condition:
+		group.RouteExpiresAt, search.IsDeferred = due, true
+	default:
+		s.searchRoute(stream, group, preferredPenalty, nearFloor)
+		search.At, search.Condition = now, s.getCondition(stream, group.Route.Path)
 	}
-	group.RouteExpiresAt = s.block.Time.Add(routeLifetime)
-	nearFloor := s.getNearFloor(stream, group.Preferred)
-	if group.Route.Floor <= nearFloor && isFaultless(s.getPenalty(stream, group.Route.Path)) {
-		return
-	}
+}
+
+// searchRoute sets Route to the best of the paths with at most nearFloor. If that is down, it takes the Detour once the
+// outage has lasted as long as the detour adds, which at most doubles the least delay.
+func (s *Scheduler) searchRoute(stream *Stream, group *Group, preferredPenalty int, nearFloor ir.Duration) {
 	request := group.NewRouteRequest(s.block, stream.id)
 	getPenalty := func(route routing.Route) int { return s.getPenalty(stream, route.Path) }
 	near, ok := routing.FindAlternate(s.block.Registry, request, min(nearFloor, group.getMaxFloor()), getPenalty)
 	if !ok || getPenalty(near)>>penaltyFailureShift >= preferredPenalty>>penaltyFailureShift {
 		near = group.Preferred
 	}
-	group.Route = near
+	group.Route, group.Detour = near, routing.Route{}
 	nearCondition := s.getCondition(stream, near.Path)
 	if nearCondition == conditionWorking {
 		return

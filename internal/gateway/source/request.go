@@ -59,10 +59,13 @@ func (s *Source) allowsCallerCancel(stream *outStream, sequence uint64) bool {
 // CancelMessage turns the next and every later attempt of a message into a cancel attempt.
 func (s *Source) CancelMessage(client *registry.Client, id ir.MessageID) *ir.Error {
 	stream, group, err := s.findOwnMessage(client, id)
-	if err == nil && stream.MarkCancelled(id.Sequence) && group.NoPath == nil {
-		_ = s.scheduler.requestAttempt(stream, group, id.Sequence, ir.Path{}) // the group's timers repeat a refused attempt
+	if err != nil || !stream.MarkCancelled(id.Sequence) {
+		return err
 	}
-	return err
+	if group.NoPath != nil || s.scheduler.requestAttempt(stream, group, id.Sequence, ir.Path{}) != nil {
+		s.scheduler.deferAttempt(group, id.Sequence)
+	}
+	return nil
 }
 
 // RetryMessage makes an attempt of an unsettled message outside its schedule, if client may.

@@ -36,6 +36,8 @@ type scheduler interface {
 	addMessage(send *plannedSend)
 	// requestAttempt queues an attempt over path, or over the group's route if path is zero.
 	requestAttempt(stream *outStream, g group, sequence uint64, path ir.Path) *ir.Error
+	// deferAttempt leaves an attempt that has no path or no outbox capacity to the timers of g.
+	deferAttempt(g group, sequence uint64)
 
 	// startAnswer and finishAnswer enclose the outcomes and notices of an acknowledgement that matches stream.
 	startAnswer(stream *outStream, answer retry.Answer)

@@ -73,6 +73,10 @@ func (s retryScheduler) requestAttempt(_ *outStream, g group, sequence uint64, p
 	return g.current.RequestAttempt(sequence, path)
 }
 
+func (s retryScheduler) deferAttempt(g group, sequence uint64) {
+	s.retry.DeferAttempt(g.current, sequence)
+}
+
 func (retryScheduler) startAnswer(*outStream, retry.Answer) {}
 
 func (s retryScheduler) finishAnswer(stream *outStream, answer retry.Answer) {

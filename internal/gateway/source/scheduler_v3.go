@@ -79,6 +79,8 @@ func (s schedulerV3) requestAttempt(stream *outStream, g group, sequence uint64,
 	return s.groupsV3.RequestAttempt(&stream.GroupedStream, g.v3, sequence, path)
 }
 
+func (schedulerV3) deferAttempt(group, uint64) {}
+
 func (s schedulerV3) startAnswer(stream *outStream, answer retry.Answer) {
 	s.groupsV3.StartAcknowledgement(&stream.GroupedStream, answer.Path)
 }
