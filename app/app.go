@@ -118,6 +118,8 @@ type Call struct {
 	// Administrator is the client's flag in the registry.
 	Administrator bool
 	Input         []byte
+	// RulesVersion is the ledger's rules version in the registry.
+	RulesVersion uint32
 }
 
 // Message is a verified message.

@@ -18,21 +18,20 @@ type InboxEntry struct {
 	Cursor uint64 `json:"cursor"`
 }
 
+func convertInboxEntry(entry *hopgatev1.InboxEntry) InboxEntry {
+	if entry.Payload == nil {
+		entry.Payload = []byte{}
+	}
+	return InboxEntry{
+		ID: entry.Id, Sender: entry.Sender, Channel: entry.Channel, Ordered: entry.Ordered, Payload: entry.Payload, Cursor: entry.Cursor,
+	}
+}
+
 // visitEntries calls visit for each of entries and advances cursor.
 func visitEntries(entries []*hopgatev1.InboxEntry, cursor *uint64, visit func(InboxEntry) error) error {
 	for _, entry := range entries {
 		*cursor = entry.Cursor
-		if entry.Payload == nil {
-			entry.Payload = []byte{}
-		}
-		if err := visit(InboxEntry{
-			ID:      entry.Id,
-			Sender:  entry.Sender,
-			Channel: entry.Channel,
-			Ordered: entry.Ordered,
-			Payload: entry.Payload,
-			Cursor:  entry.Cursor,
-		}); err != nil {
+		if err := visit(convertInboxEntry(entry)); err != nil {
 			return err
 		}
 	}
@@ -70,7 +69,8 @@ func (c *Client) FollowInbox(ctx context.Context, ledgerName string, after uint6
 		})
 }
 
-// CommitInbox releases the entries up to and including cursor. It is safe to repeat.
+// CommitInbox releases the entries up to and including cursor. It is safe to repeat. It fails if a consumer
+// group has not committed one of them.
 func (c *Client) CommitInbox(ctx context.Context, ledgerName string, cursor uint64) error {
 	_, err := c.Call(ctx, ledgerName, Call{Application: inbox.Name, Input: inbox.EncodeCommit(cursor)})
 	return err

@@ -1,8 +1,9 @@
 // Package inbox is the built-in application for off-ledger consumers. It keeps each executed
-// message until a consumer commits a cursor at or after it.
+// message until every consumer group has committed it or, without groups, until an administrator has.
 package inbox
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"sync"
@@ -62,18 +63,26 @@ func (Application) OnOutcome(app.Context, app.Message, app.Outcome) error { retu
 // EncodeCommit returns the input of the call that releases the entries up to cursor.
 func EncodeCommit(cursor uint64) []byte { return wire.AppendUint([]byte{version}, cursor) }
 
-// OnCall commits a cursor. Releasing drops entries for every consumer, so it needs an administrator.
+// OnCall runs a GroupCall, or commits a cursor. That drops entries for every consumer, so it needs an administrator.
 func (Application) OnCall(ctx app.Context, call app.Call) ([]byte, error) {
+	hasGroups := call.RulesVersion >= groupRulesVersion
+	if hasGroups && !bytes.HasPrefix(call.Input, []byte{version}) {
+		return runGroupCall(ctx, call)
+	}
 	reader := wire.NewReader(call.Input)
 	reader.Version(version)
 	cursor := reader.Uint()
 	switch err := reader.Finish(); {
 	case err != nil:
-		return nil, fmt.Errorf("the input is not an inbox commit; use `hopgate inbox --commit`: %w", err)
+		return nil, fmt.Errorf("%s; use `hopgate inbox --commit`: %w", notCommitText, err)
 	case !call.Administrator:
 		return nil, errors.New("only an administrator client may commit the inbox")
 	case cursor >= ctx.Queue().Next():
 		return nil, fmt.Errorf("cursor %d is after the last entry, %d", cursor, ctx.Queue().Next()-1)
+	case hasGroups:
+		if err := checkGroupsCommitted(ctx, cursor); err != nil {
+			return nil, err
+		}
 	}
 	ctx.Release(cursor + 1)
 	return nil, nil
@@ -92,11 +101,21 @@ func DecodeRead(request []byte) (after, limit uint64, err error) {
 	return after, limit, reader.Finish()
 }
 
-// Query answers EncodeRead with an encoded Page.
+func newRequestError(cause error) error {
+	return fmt.Errorf("the request is not an inbox read; use `hopgate inbox`: %w", cause)
+}
+
+// Query answers EncodeRead with an encoded Page, and the queries about groups.
 func (Application) Query(view app.View, request []byte) ([]byte, error) {
+	switch {
+	case bytes.HasPrefix(request, []byte{queryAssignment}):
+		return encodeAssignment(view, request)
+	case bytes.HasPrefix(request, []byte{queryGroups}):
+		return encodeGroups(view, request)
+	}
 	after, limit, err := DecodeRead(request)
 	if err != nil {
-		return nil, fmt.Errorf("the request is not an inbox read; use `hopgate inbox`: %w", err)
+		return nil, newRequestError(err)
 	}
 	queue := view.Queue()
 	first := max(min(after, queue.Next()-1)+1, queue.First())

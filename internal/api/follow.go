@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/ir"
@@ -241,24 +240,5 @@ func (s *server) FollowLog(ctx context.Context, request *connect.Request[hopgate
 			return stream.Send(&hopgatev1.FollowLogResponse{First: page.First, Records: page.Records, Revision: located.revision})
 		},
 		heartbeat: func(revision uint64) error { return stream.Send(&hopgatev1.FollowLogResponse{Revision: revision}) },
-	})
-}
-
-func (s *server) FollowInbox(ctx context.Context, request *connect.Request[hopgatev1.FollowInboxRequest], stream *connect.ServerStream[hopgatev1.FollowInboxResponse]) error {
-	after := request.Msg.After
-	return serveFeed(ctx, s, feed[*hopgatev1.FollowInboxResponse]{
-		poll: func(gateway inspect.Gateway) (*hopgatev1.FollowInboxResponse, bool, *ir.Error) {
-			page, err := readInbox(gateway, after, maxPageLength)
-			if err != nil || len(page.Entries) == 0 {
-				return nil, false, err
-			}
-			response := &hopgatev1.FollowInboxResponse{Entries: convertAll(page.Entries, convertInboxEntry)}
-			return response, true, getCaller(ctx).response.reserve(proto.Size(response))
-		},
-		send: func(response *hopgatev1.FollowInboxResponse) error {
-			after = response.Entries[len(response.Entries)-1].Cursor
-			return stream.Send(response)
-		},
-		heartbeat: func(uint64) error { return stream.Send(&hopgatev1.FollowInboxResponse{}) },
 	})
 }

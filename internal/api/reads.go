@@ -5,7 +5,6 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/fallowmere/hopgate/apps/inbox"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
@@ -166,14 +165,6 @@ func (s *server) ListRefusals(ctx context.Context, request *connect.Request[hopg
 	})
 }
 
-func (s *server) ReadInbox(ctx context.Context, request *connect.Request[hopgatev1.ReadInboxRequest]) (*connect.Response[hopgatev1.ReadInboxResponse], error) {
-	return serveRead(ctx, s, func(gateway inspect.Gateway) (inbox.Page, *ir.Error) {
-		return readInbox(gateway, request.Msg.After, getPageLength(request.Msg.Limit))
-	}, func(page inbox.Page, _ *registry.Registry) *hopgatev1.ReadInboxResponse {
-		return &hopgatev1.ReadInboxResponse{Entries: convertAll(page.Entries, convertInboxEntry), Last: page.Last}
-	})
-}
-
 func (s *server) GetLogBounds(ctx context.Context, request *connect.Request[hopgatev1.GetLogBoundsRequest]) (*connect.Response[hopgatev1.GetLogBoundsResponse], error) {
 	log, err := convertLog(request.Msg.Log)
 	if err != nil {
@@ -195,13 +186,14 @@ func (s *server) GetLogBounds(ctx context.Context, request *connect.Request[hopg
 
 func (s *server) GetOverview(ctx context.Context, _ *connect.Request[hopgatev1.GetOverviewRequest]) (*connect.Response[hopgatev1.GetOverviewResponse], error) {
 	var archive *hopgatev1.ArchiveState
+	var groups []*hopgatev1.InboxGroup
 	return serveRead(ctx, s, func(gateway inspect.Gateway) (inspect.Overview, *ir.Error) {
 		overview := gateway.GetOverview(s.getLedgerTime())
-		archive = s.unarchived.describeArchive(gateway, overview.History)
+		archive, groups = s.unarchived.describeArchive(gateway, overview.History), listInboxGroups(gateway, s.getLedgerTime())
 		return overview, nil
 	}, func(overview inspect.Overview, current *registry.Registry) *hopgatev1.GetOverviewResponse {
 		response := converter{current}.convertOverview(s.Ledger, overview)
-		response.Archive = archive
+		response.Archive, response.InboxGroups = archive, groups
 		return response
 	})
 }

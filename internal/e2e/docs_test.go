@@ -75,6 +75,10 @@ var pagePlans = map[string]pagePlan{
 	},
 	"scaling.md":   {skipReason: reasonBenchmark},
 	"scenarios.md": {skipReason: reasonBenchmark},
+	"services.md": {
+		replacements:   map[string]string{"go build -o payments": `go build -C "$REPOSITORY" -buildvcs=false -o "$PWD/payments"`},
+		expectedOutput: []string{`"balance":42`, "deleted group accounts"},
+	},
 	"simulator.md": {excludedLines: map[string]string{"go test": reasonGoTest, "test/compatibility/": reasonGoTest}},
 	"tutorial.md":  {skipReason: "TestInstall runs its blocks"},
 }

@@ -25,8 +25,8 @@ ledgers:
 links: [{between: [alpha, beta], protocol: light_client}]
 clients: [{name: alice}, {name: bob}]`
 
-func openServiceClient(t *testing.T, n *testnet.Network, name string) (context.Context, *client.Client) {
-	sdk, err := client.Open(string(n.Directory), client.Options{Name: name})
+func openServiceClient(t *testing.T, n *testnet.Network) (context.Context, *client.Client) {
+	sdk, err := client.Open(string(n.Directory), client.Options{Name: "alice"})
 	n.RequireNoError(err)
 	t.Cleanup(sdk.Close)
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
@@ -81,7 +81,7 @@ func TestServiceSendsWithKeysFindsAndFollowsItsMessages(t *testing.T) {
 	t.Parallel()
 	const lineCount = 5000 // More than one page.
 	n := testnet.Start(t, testnet.Options{Topology: fmt.Sprintf(serviceTopology, "")})
-	ctx, sdk := openServiceClient(t, n, "alice")
+	ctx, sdk := openServiceClient(t, n)
 	bundle := filepath.Join(t.TempDir(), "alice")
 	n.MustRun("bundle", "--client", "alice", "--output", bundle)
 	sendBatch := func(count int) []string {
@@ -154,7 +154,7 @@ func TestServiceSendsWithKeysFindsAndFollowsItsMessages(t *testing.T) {
 func TestOutcomeCursorSurvivesARestoreOrReportsItsGap(t *testing.T) {
 	t.Parallel()
 	n := testnet.StartWithRules(t, testnet.Options{Topology: fmt.Sprintf(serviceTopology, ", limits: {event_bytes: 4096}")}, 3)
-	ctx, sdk := openServiceClient(t, n, "alice")
+	ctx, sdk := openServiceClient(t, n)
 	expectServiceError(t, n, "outcomes --ledger alpha", "activate-rules")
 	batchPath := testnet.WriteFile(t, "batch.jsonl", formatKeyedBatch(2))
 	ids := n.MustRun("send", "--batch", batchPath)

@@ -47,6 +47,7 @@ func Diagnose(observed Observation) []Finding {
 			traffic,
 			d.diagnoseArchive(&ledger),
 			d.diagnoseApplications(&ledger),
+			d.diagnoseInboxGroups(&ledger),
 			d.diagnoseClients(&ledger),
 			d.diagnoseStreams(&ledger),
 			d.diagnoseIncompleteLists(&ledger),

@@ -190,6 +190,14 @@ func TestDiagnose(t *testing.T) {
 				{Source: "A", Application: "inbox", Count: 1, FirstSequence: 7},
 			}
 		}, []string{"stuck stream A/B/inbox: deferred", "stuck application B/inbox: deferred at A/B/inbox/7"}},
+		{"only a consumer group with entries and without progress is reported", func(o observation) {
+			longAgo := timestamppb.New(o.Time.Add(-time.Hour))
+			o.Ledgers["B"].Overview.InboxGroups = []*hopgatev1.InboxGroup{
+				{Name: "idle", ProgressTime: longAgo},
+				{Name: "busy", Lag: 9, ProgressTime: timestamppb.New(o.Time)},
+				{Name: "audit", Lag: 5, ProgressTime: longAgo},
+			}
+		}, []string{"degraded application B/inbox audit: group_stalled"}},
 		{"migrations", func(o observation) {
 			o.Ledgers["A"].Overview.Applications = []*hopgatev1.ApplicationState{
 				{Name: "lending", Version: 1, TargetVersion: 2},

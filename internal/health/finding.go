@@ -99,6 +99,7 @@ const (
 	CauseFalseClaim          Cause = "false_claim"
 	CauseRepeatedBatches     Cause = "repeated_batches"
 	CauseDeferred            Cause = "deferred"
+	CauseGroupStalled        Cause = "group_stalled"
 	CauseMigrating           Cause = "migrating"
 	CauseMigrationFailed     Cause = "migration_failed"
 	CauseArchiveLagging      Cause = "archive_lagging"

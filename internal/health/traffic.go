@@ -58,7 +58,7 @@ func (d *diagnosis) explainStream(source *registry.Ledger, stream *hopgatev1.Str
 	}
 	for _, state := range d.Ledgers[stream.Destination].Overview.GetApplications() {
 		if state.Name == stream.Application && state.DeferredCount > 0 {
-			return describeDeferral(stream.Destination, state)
+			return d.describeDeferral(stream.Destination, state)
 		}
 	}
 	return cmp.Or(
@@ -105,7 +105,7 @@ func (d *diagnosis) diagnoseApplications(ledger *registry.Ledger) (findings []Fi
 		}
 		switch {
 		case state.MigrationError != "" || state.DeferredCount+state.DeferredCallbackCount > 0:
-			finding.Problem = *describeDeferral(ledger.Name, state)
+			finding.Problem = *d.describeDeferral(ledger.Name, state)
 		case state.Version < state.TargetVersion:
 			finding.Condition = OK
 			finding.Problem = *newProblem(CauseMigrating, "migrates from version %d to %d; %d keys are done",
@@ -128,7 +128,7 @@ func (d *diagnosis) diagnoseApplications(ledger *registry.Ledger) (findings []Fi
 	return findings
 }
 
-func describeDeferral(ledgerName string, state *hopgatev1.ApplicationState) *Problem {
+func (d *diagnosis) describeDeferral(ledgerName string, state *hopgatev1.ApplicationState) *Problem {
 	if state.MigrationError != "" {
 		return newProblem(CauseMigrationFailed, "the migration of %s on %s from version %d to %d has stopped: %s",
 			state.Name, ledgerName, state.Version, state.TargetVersion, state.MigrationError).
@@ -146,6 +146,10 @@ func describeDeferral(ledgerName string, state *hopgatev1.ApplicationState) *Pro
 	if state.Name == inbox.Name {
 		problem.Remedy = "consume the entries, and release them with " +
 			"`hopgate inbox --ledger " + ledgerName + " --commit CURSOR`"
+		if group := findSlowestGroup(d.Ledgers[ledgerName].Overview); group != nil {
+			problem = problem.addPrefix("%s; ", describeGroupLag(group))
+			problem.Remedy = formatGroupRemedy(ledgerName, group)
+		}
 	}
 	return problem
 }

@@ -1,4 +1,4 @@
-// Command services times the Go SDK's keyed sends, outcome lists and waits on a running network; see docs/performance.md.
+// Command services times the Go SDK's keyed sends, outcome lists, consumer groups and waits on a running network; see docs/performance.md.
 package main
 
 import (
@@ -26,6 +26,8 @@ var (
 	isKeyed      = flag.Bool("keyed", false, "give each message an idempotency key")
 	isOrdered    = flag.Bool("ordered", false, "send on 200 ordered channels")
 	idleDuration = flag.Duration("idle", 0, "for wait: measure this long instead of waiting for the outcomes")
+	groupName    = flag.String("group", "services", "for consume: the consumer group")
+	workerCount  = flag.Int("workers", 1, "for consume: number of workers")
 	keyPrefix    = rand.Text()
 )
 
@@ -42,10 +44,12 @@ func main() {
 		measureStep("send", func() { sendConcurrently(ctx, sdk) })
 	case "outcomes":
 		measureStep("outcomes", func() { countOutcomes(ctx, sdk) })
+	case "consume":
+		measureStep("consume", func() { consumeEntries(ctx, sdk) })
 	case "wait":
 		measureWaits(ctx, sdk, produceMessages(ctx, sdk))
 	default:
-		checkError(fmt.Errorf("the argument is %q, expected produce, send, outcomes or wait", flag.Arg(0)))
+		checkError(fmt.Errorf("the argument is %q, expected produce, send, outcomes, consume or wait", flag.Arg(0)))
 	}
 }
 
@@ -110,6 +114,21 @@ func countOutcomes(ctx context.Context, sdk *client.Client) {
 		return nil
 	}))
 	fmt.Println(count, "outcomes")
+}
+
+func consumeEntries(ctx context.Context, sdk *client.Client) {
+	var group errgroup.Group
+	entryCounts := make([]int, *workerCount)
+	for index := range entryCounts {
+		group.Go(func() error {
+			return sdk.Consume(ctx, *destination, *groupName, client.ConsumeOptions{StopAtEnd: true}, func(client.GroupEntry) error {
+				entryCounts[index]++
+				return nil
+			})
+		})
+	}
+	checkError(group.Wait())
+	fmt.Println(entryCounts, "entries by worker")
 }
 
 func measureWaits(ctx context.Context, sdk *client.Client, ids []ir.MessageID) {

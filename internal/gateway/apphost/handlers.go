@@ -11,7 +11,9 @@ func (h *Host) RunCall(
 	application *Application, client *registry.Client, input []byte,
 ) ([]byte, []ir.MessageID, error) {
 	handler := func(ctx app.Context) ([]byte, error) {
-		return application.handlers.OnCall(ctx, app.Call{Sender: client.Name, Administrator: client.Administrator, Input: input})
+		return application.handlers.OnCall(ctx, app.Call{
+			Sender: client.Name, Administrator: client.Administrator, Input: input, RulesVersion: h.block.Ledger.RulesVersion,
+		})
 	}
 	return h.runHandler(application, client.Name, ir.MaxCallOutputSize, handler)
 }

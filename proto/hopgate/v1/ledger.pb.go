@@ -2412,7 +2412,11 @@ type ReadInboxRequest struct {
 	// 0 starts at the oldest retained entry. A cursor that would skip entries gives cursor_ahead or pruned.
 	After uint64 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
 	// 0 or more than 1,000 means 1,000. Large payloads make a page shorter.
-	Limit         uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	// These select the uncommitted entries in the partitions of a worker's lease. A lease that has ended gives
+	// application_error with a detail that starts with "fenced:".
+	Group         string `protobuf:"bytes,3,opt,name=group,proto3" json:"group,omitempty"`
+	Lease         uint64 `protobuf:"varint,4,opt,name=lease,proto3" json:"lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2461,11 +2465,27 @@ func (x *ReadInboxRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ReadInboxRequest) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *ReadInboxRequest) GetLease() uint64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
+}
+
 type ReadInboxResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Entries []*InboxEntry          `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	// The cursor of the inbox's newest entry.
-	Last          uint64 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	Last uint64 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	// The after of the next page. With a group it can advance without entries.
+	Cursor        uint64 `protobuf:"varint,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2514,9 +2534,19 @@ func (x *ReadInboxResponse) GetLast() uint64 {
 	return 0
 }
 
+func (x *ReadInboxResponse) GetCursor() uint64 {
+	if x != nil {
+		return x.Cursor
+	}
+	return 0
+}
+
 type FollowInboxRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	After uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	// As in ReadInboxRequest.
+	Group         string `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
+	Lease         uint64 `protobuf:"varint,3,opt,name=lease,proto3" json:"lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2558,10 +2588,26 @@ func (x *FollowInboxRequest) GetAfter() uint64 {
 	return 0
 }
 
+func (x *FollowInboxRequest) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *FollowInboxRequest) GetLease() uint64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
+}
+
 type FollowInboxResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty in a heartbeat.
-	Entries       []*InboxEntry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	Entries []*InboxEntry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// As in ReadInboxResponse, and 0 in a heartbeat.
+	Cursor        uint64 `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2601,6 +2647,13 @@ func (x *FollowInboxResponse) GetEntries() []*InboxEntry {
 		return x.Entries
 	}
 	return nil
+}
+
+func (x *FollowInboxResponse) GetCursor() uint64 {
+	if x != nil {
+		return x.Cursor
+	}
+	return 0
 }
 
 type GetLogBoundsRequest struct {
@@ -2888,7 +2941,9 @@ type GetOverviewResponse struct {
 	// The page_token for ListChannels. Empty if stalled_channels and closed_channels are complete.
 	NextChannelToken []byte `protobuf:"bytes,18,opt,name=next_channel_token,json=nextChannelToken,proto3" json:"next_channel_token,omitempty"`
 	// The links anywhere in the network that this ledger's messages take only if no other path is better.
-	AvoidedLinks  []*AvoidedLink `protobuf:"bytes,19,rep,name=avoided_links,json=avoidedLinks,proto3" json:"avoided_links,omitempty"`
+	AvoidedLinks []*AvoidedLink `protobuf:"bytes,19,rep,name=avoided_links,json=avoidedLinks,proto3" json:"avoided_links,omitempty"`
+	// The inbox's consumer groups, in the order of their creation.
+	InboxGroups   []*InboxGroup `protobuf:"bytes,20,rep,name=inbox_groups,json=inboxGroups,proto3" json:"inbox_groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3052,6 +3107,13 @@ func (x *GetOverviewResponse) GetNextChannelToken() []byte {
 func (x *GetOverviewResponse) GetAvoidedLinks() []*AvoidedLink {
 	if x != nil {
 		return x.AvoidedLinks
+	}
+	return nil
+}
+
+func (x *GetOverviewResponse) GetInboxGroups() []*InboxGroup {
+	if x != nil {
+		return x.InboxGroups
 	}
 	return nil
 }
@@ -3797,17 +3859,23 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\arequest\x18\x02 \x01(\fR\arequest\"C\n" +
 	"\x13FollowQueryResponse\x12\x1f\n" +
 	"\bresponse\x18\x01 \x01(\fH\x00R\bresponse\x88\x01\x01B\v\n" +
-	"\t_response\">\n" +
+	"\t_response\"j\n" +
 	"\x10ReadInboxRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"Y\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x14\n" +
+	"\x05group\x18\x03 \x01(\tR\x05group\x12\x14\n" +
+	"\x05lease\x18\x04 \x01(\x04R\x05lease\"q\n" +
 	"\x11ReadInboxResponse\x120\n" +
 	"\aentries\x18\x01 \x03(\v2\x16.hopgate.v1.InboxEntryR\aentries\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last\"*\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\x12\x16\n" +
+	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\"V\n" +
 	"\x12FollowInboxRequest\x12\x14\n" +
-	"\x05after\x18\x01 \x01(\x04R\x05after\"G\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\tR\x05group\x12\x14\n" +
+	"\x05lease\x18\x03 \x01(\x04R\x05lease\"_\n" +
 	"\x13FollowInboxResponse\x120\n" +
-	"\aentries\x18\x01 \x03(\v2\x16.hopgate.v1.InboxEntryR\aentries\"8\n" +
+	"\aentries\x18\x01 \x03(\v2\x16.hopgate.v1.InboxEntryR\aentries\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\"8\n" +
 	"\x13GetLogBoundsRequest\x12!\n" +
 	"\x03log\x18\x01 \x01(\x0e2\x0f.hopgate.v1.LogR\x03log\"m\n" +
 	"\x14GetLogBoundsResponse\x12\x14\n" +
@@ -3821,7 +3889,7 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x18\n" +
 	"\arecords\x18\x02 \x03(\fR\arecords\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\"\x14\n" +
-	"\x12GetOverviewRequest\"\x93\b\n" +
+	"\x12GetOverviewRequest\"\xce\b\n" +
 	"\x13GetOverviewResponse\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12.\n" +
@@ -3842,7 +3910,8 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\arestore\x18\x10 \x01(\v2\x13.hopgate.v1.RestoreR\arestore\x122\n" +
 	"\aarchive\x18\x11 \x01(\v2\x18.hopgate.v1.ArchiveStateR\aarchive\x12,\n" +
 	"\x12next_channel_token\x18\x12 \x01(\fR\x10nextChannelToken\x12<\n" +
-	"\ravoided_links\x18\x13 \x03(\v2\x17.hopgate.v1.AvoidedLinkR\favoidedLinks\x1a;\n" +
+	"\ravoided_links\x18\x13 \x03(\v2\x17.hopgate.v1.AvoidedLinkR\favoidedLinks\x129\n" +
+	"\finbox_groups\x18\x14 \x03(\v2\x16.hopgate.v1.InboxGroupR\vinboxGroups\x1a;\n" +
 	"\rRefusalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"4\n" +
@@ -4018,6 +4087,7 @@ var file_hopgate_v1_ledger_proto_goTypes = []any{
 	(*ApplicationState)(nil),               // 75: hopgate.v1.ApplicationState
 	(*DeferredStream)(nil),                 // 76: hopgate.v1.DeferredStream
 	(*AvoidedLink)(nil),                    // 77: hopgate.v1.AvoidedLink
+	(*InboxGroup)(nil),                     // 78: hopgate.v1.InboxGroup
 }
 var file_hopgate_v1_ledger_proto_depIdxs = []int32{
 	60, // 0: hopgate.v1.SubmitResponse.results:type_name -> hopgate.v1.OperationResult
@@ -4060,68 +4130,69 @@ var file_hopgate_v1_ledger_proto_depIdxs = []int32{
 	53, // 37: hopgate.v1.GetOverviewResponse.restore:type_name -> hopgate.v1.Restore
 	52, // 38: hopgate.v1.GetOverviewResponse.archive:type_name -> hopgate.v1.ArchiveState
 	77, // 39: hopgate.v1.GetOverviewResponse.avoided_links:type_name -> hopgate.v1.AvoidedLink
-	73, // 40: hopgate.v1.ListChannelsResponse.stalled_channels:type_name -> hopgate.v1.StalledChannel
-	74, // 41: hopgate.v1.ListChannelsResponse.closed_channels:type_name -> hopgate.v1.ClosedChannel
-	63, // 42: hopgate.v1.ArchiveState.oldest_time:type_name -> google.protobuf.Timestamp
-	63, // 43: hopgate.v1.Restore.time:type_name -> google.protobuf.Timestamp
-	54, // 44: hopgate.v1.Restore.unknown_ranges:type_name -> hopgate.v1.SequenceRange
-	1,  // 45: hopgate.v1.LedgerService.Submit:input_type -> hopgate.v1.SubmitRequest
-	3,  // 46: hopgate.v1.LedgerService.SubmitStream:input_type -> hopgate.v1.SubmitStreamRequest
-	5,  // 47: hopgate.v1.LedgerService.GetSourceStatus:input_type -> hopgate.v1.GetSourceStatusRequest
-	7,  // 48: hopgate.v1.LedgerService.GetSettlements:input_type -> hopgate.v1.GetSettlementsRequest
-	10, // 49: hopgate.v1.LedgerService.GetDestinationStatus:input_type -> hopgate.v1.GetDestinationStatusRequest
-	12, // 50: hopgate.v1.LedgerService.GetDestinationStatuses:input_type -> hopgate.v1.GetDestinationStatusesRequest
-	14, // 51: hopgate.v1.LedgerService.FindArrival:input_type -> hopgate.v1.FindArrivalRequest
-	16, // 52: hopgate.v1.LedgerService.ListArrivals:input_type -> hopgate.v1.ListArrivalsRequest
-	19, // 53: hopgate.v1.LedgerService.ListUnsettled:input_type -> hopgate.v1.ListUnsettledRequest
-	21, // 54: hopgate.v1.LedgerService.GetKeyResult:input_type -> hopgate.v1.GetKeyResultRequest
-	24, // 55: hopgate.v1.LedgerService.ListOutcomes:input_type -> hopgate.v1.ListOutcomesRequest
-	26, // 56: hopgate.v1.LedgerService.FollowOutcomes:input_type -> hopgate.v1.FollowOutcomesRequest
-	28, // 57: hopgate.v1.LedgerService.FollowSequences:input_type -> hopgate.v1.FollowSequencesRequest
-	30, // 58: hopgate.v1.LedgerService.GetProof:input_type -> hopgate.v1.GetProofRequest
-	32, // 59: hopgate.v1.LedgerService.CertifyHistory:input_type -> hopgate.v1.CertifyHistoryRequest
-	34, // 60: hopgate.v1.LedgerService.ListRefusals:input_type -> hopgate.v1.ListRefusalsRequest
-	36, // 61: hopgate.v1.LedgerService.Query:input_type -> hopgate.v1.QueryRequest
-	38, // 62: hopgate.v1.LedgerService.FollowQuery:input_type -> hopgate.v1.FollowQueryRequest
-	40, // 63: hopgate.v1.LedgerService.ReadInbox:input_type -> hopgate.v1.ReadInboxRequest
-	42, // 64: hopgate.v1.LedgerService.FollowInbox:input_type -> hopgate.v1.FollowInboxRequest
-	44, // 65: hopgate.v1.LedgerService.GetLogBounds:input_type -> hopgate.v1.GetLogBoundsRequest
-	46, // 66: hopgate.v1.LedgerService.FollowLog:input_type -> hopgate.v1.FollowLogRequest
-	48, // 67: hopgate.v1.LedgerService.GetOverview:input_type -> hopgate.v1.GetOverviewRequest
-	50, // 68: hopgate.v1.LedgerService.ListChannels:input_type -> hopgate.v1.ListChannelsRequest
-	55, // 69: hopgate.v1.LedgerService.ListRevisions:input_type -> hopgate.v1.ListRevisionsRequest
-	57, // 70: hopgate.v1.LedgerService.GetReplicaStatus:input_type -> hopgate.v1.GetReplicaStatusRequest
-	2,  // 71: hopgate.v1.LedgerService.Submit:output_type -> hopgate.v1.SubmitResponse
-	4,  // 72: hopgate.v1.LedgerService.SubmitStream:output_type -> hopgate.v1.SubmitStreamResponse
-	6,  // 73: hopgate.v1.LedgerService.GetSourceStatus:output_type -> hopgate.v1.GetSourceStatusResponse
-	9,  // 74: hopgate.v1.LedgerService.GetSettlements:output_type -> hopgate.v1.GetSettlementsResponse
-	11, // 75: hopgate.v1.LedgerService.GetDestinationStatus:output_type -> hopgate.v1.GetDestinationStatusResponse
-	13, // 76: hopgate.v1.LedgerService.GetDestinationStatuses:output_type -> hopgate.v1.GetDestinationStatusesResponse
-	15, // 77: hopgate.v1.LedgerService.FindArrival:output_type -> hopgate.v1.FindArrivalResponse
-	18, // 78: hopgate.v1.LedgerService.ListArrivals:output_type -> hopgate.v1.ListArrivalsResponse
-	20, // 79: hopgate.v1.LedgerService.ListUnsettled:output_type -> hopgate.v1.ListUnsettledResponse
-	22, // 80: hopgate.v1.LedgerService.GetKeyResult:output_type -> hopgate.v1.GetKeyResultResponse
-	25, // 81: hopgate.v1.LedgerService.ListOutcomes:output_type -> hopgate.v1.ListOutcomesResponse
-	27, // 82: hopgate.v1.LedgerService.FollowOutcomes:output_type -> hopgate.v1.FollowOutcomesResponse
-	29, // 83: hopgate.v1.LedgerService.FollowSequences:output_type -> hopgate.v1.FollowSequencesResponse
-	31, // 84: hopgate.v1.LedgerService.GetProof:output_type -> hopgate.v1.GetProofResponse
-	33, // 85: hopgate.v1.LedgerService.CertifyHistory:output_type -> hopgate.v1.CertifyHistoryResponse
-	35, // 86: hopgate.v1.LedgerService.ListRefusals:output_type -> hopgate.v1.ListRefusalsResponse
-	37, // 87: hopgate.v1.LedgerService.Query:output_type -> hopgate.v1.QueryResponse
-	39, // 88: hopgate.v1.LedgerService.FollowQuery:output_type -> hopgate.v1.FollowQueryResponse
-	41, // 89: hopgate.v1.LedgerService.ReadInbox:output_type -> hopgate.v1.ReadInboxResponse
-	43, // 90: hopgate.v1.LedgerService.FollowInbox:output_type -> hopgate.v1.FollowInboxResponse
-	45, // 91: hopgate.v1.LedgerService.GetLogBounds:output_type -> hopgate.v1.GetLogBoundsResponse
-	47, // 92: hopgate.v1.LedgerService.FollowLog:output_type -> hopgate.v1.FollowLogResponse
-	49, // 93: hopgate.v1.LedgerService.GetOverview:output_type -> hopgate.v1.GetOverviewResponse
-	51, // 94: hopgate.v1.LedgerService.ListChannels:output_type -> hopgate.v1.ListChannelsResponse
-	56, // 95: hopgate.v1.LedgerService.ListRevisions:output_type -> hopgate.v1.ListRevisionsResponse
-	58, // 96: hopgate.v1.LedgerService.GetReplicaStatus:output_type -> hopgate.v1.GetReplicaStatusResponse
-	71, // [71:97] is the sub-list for method output_type
-	45, // [45:71] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	78, // 40: hopgate.v1.GetOverviewResponse.inbox_groups:type_name -> hopgate.v1.InboxGroup
+	73, // 41: hopgate.v1.ListChannelsResponse.stalled_channels:type_name -> hopgate.v1.StalledChannel
+	74, // 42: hopgate.v1.ListChannelsResponse.closed_channels:type_name -> hopgate.v1.ClosedChannel
+	63, // 43: hopgate.v1.ArchiveState.oldest_time:type_name -> google.protobuf.Timestamp
+	63, // 44: hopgate.v1.Restore.time:type_name -> google.protobuf.Timestamp
+	54, // 45: hopgate.v1.Restore.unknown_ranges:type_name -> hopgate.v1.SequenceRange
+	1,  // 46: hopgate.v1.LedgerService.Submit:input_type -> hopgate.v1.SubmitRequest
+	3,  // 47: hopgate.v1.LedgerService.SubmitStream:input_type -> hopgate.v1.SubmitStreamRequest
+	5,  // 48: hopgate.v1.LedgerService.GetSourceStatus:input_type -> hopgate.v1.GetSourceStatusRequest
+	7,  // 49: hopgate.v1.LedgerService.GetSettlements:input_type -> hopgate.v1.GetSettlementsRequest
+	10, // 50: hopgate.v1.LedgerService.GetDestinationStatus:input_type -> hopgate.v1.GetDestinationStatusRequest
+	12, // 51: hopgate.v1.LedgerService.GetDestinationStatuses:input_type -> hopgate.v1.GetDestinationStatusesRequest
+	14, // 52: hopgate.v1.LedgerService.FindArrival:input_type -> hopgate.v1.FindArrivalRequest
+	16, // 53: hopgate.v1.LedgerService.ListArrivals:input_type -> hopgate.v1.ListArrivalsRequest
+	19, // 54: hopgate.v1.LedgerService.ListUnsettled:input_type -> hopgate.v1.ListUnsettledRequest
+	21, // 55: hopgate.v1.LedgerService.GetKeyResult:input_type -> hopgate.v1.GetKeyResultRequest
+	24, // 56: hopgate.v1.LedgerService.ListOutcomes:input_type -> hopgate.v1.ListOutcomesRequest
+	26, // 57: hopgate.v1.LedgerService.FollowOutcomes:input_type -> hopgate.v1.FollowOutcomesRequest
+	28, // 58: hopgate.v1.LedgerService.FollowSequences:input_type -> hopgate.v1.FollowSequencesRequest
+	30, // 59: hopgate.v1.LedgerService.GetProof:input_type -> hopgate.v1.GetProofRequest
+	32, // 60: hopgate.v1.LedgerService.CertifyHistory:input_type -> hopgate.v1.CertifyHistoryRequest
+	34, // 61: hopgate.v1.LedgerService.ListRefusals:input_type -> hopgate.v1.ListRefusalsRequest
+	36, // 62: hopgate.v1.LedgerService.Query:input_type -> hopgate.v1.QueryRequest
+	38, // 63: hopgate.v1.LedgerService.FollowQuery:input_type -> hopgate.v1.FollowQueryRequest
+	40, // 64: hopgate.v1.LedgerService.ReadInbox:input_type -> hopgate.v1.ReadInboxRequest
+	42, // 65: hopgate.v1.LedgerService.FollowInbox:input_type -> hopgate.v1.FollowInboxRequest
+	44, // 66: hopgate.v1.LedgerService.GetLogBounds:input_type -> hopgate.v1.GetLogBoundsRequest
+	46, // 67: hopgate.v1.LedgerService.FollowLog:input_type -> hopgate.v1.FollowLogRequest
+	48, // 68: hopgate.v1.LedgerService.GetOverview:input_type -> hopgate.v1.GetOverviewRequest
+	50, // 69: hopgate.v1.LedgerService.ListChannels:input_type -> hopgate.v1.ListChannelsRequest
+	55, // 70: hopgate.v1.LedgerService.ListRevisions:input_type -> hopgate.v1.ListRevisionsRequest
+	57, // 71: hopgate.v1.LedgerService.GetReplicaStatus:input_type -> hopgate.v1.GetReplicaStatusRequest
+	2,  // 72: hopgate.v1.LedgerService.Submit:output_type -> hopgate.v1.SubmitResponse
+	4,  // 73: hopgate.v1.LedgerService.SubmitStream:output_type -> hopgate.v1.SubmitStreamResponse
+	6,  // 74: hopgate.v1.LedgerService.GetSourceStatus:output_type -> hopgate.v1.GetSourceStatusResponse
+	9,  // 75: hopgate.v1.LedgerService.GetSettlements:output_type -> hopgate.v1.GetSettlementsResponse
+	11, // 76: hopgate.v1.LedgerService.GetDestinationStatus:output_type -> hopgate.v1.GetDestinationStatusResponse
+	13, // 77: hopgate.v1.LedgerService.GetDestinationStatuses:output_type -> hopgate.v1.GetDestinationStatusesResponse
+	15, // 78: hopgate.v1.LedgerService.FindArrival:output_type -> hopgate.v1.FindArrivalResponse
+	18, // 79: hopgate.v1.LedgerService.ListArrivals:output_type -> hopgate.v1.ListArrivalsResponse
+	20, // 80: hopgate.v1.LedgerService.ListUnsettled:output_type -> hopgate.v1.ListUnsettledResponse
+	22, // 81: hopgate.v1.LedgerService.GetKeyResult:output_type -> hopgate.v1.GetKeyResultResponse
+	25, // 82: hopgate.v1.LedgerService.ListOutcomes:output_type -> hopgate.v1.ListOutcomesResponse
+	27, // 83: hopgate.v1.LedgerService.FollowOutcomes:output_type -> hopgate.v1.FollowOutcomesResponse
+	29, // 84: hopgate.v1.LedgerService.FollowSequences:output_type -> hopgate.v1.FollowSequencesResponse
+	31, // 85: hopgate.v1.LedgerService.GetProof:output_type -> hopgate.v1.GetProofResponse
+	33, // 86: hopgate.v1.LedgerService.CertifyHistory:output_type -> hopgate.v1.CertifyHistoryResponse
+	35, // 87: hopgate.v1.LedgerService.ListRefusals:output_type -> hopgate.v1.ListRefusalsResponse
+	37, // 88: hopgate.v1.LedgerService.Query:output_type -> hopgate.v1.QueryResponse
+	39, // 89: hopgate.v1.LedgerService.FollowQuery:output_type -> hopgate.v1.FollowQueryResponse
+	41, // 90: hopgate.v1.LedgerService.ReadInbox:output_type -> hopgate.v1.ReadInboxResponse
+	43, // 91: hopgate.v1.LedgerService.FollowInbox:output_type -> hopgate.v1.FollowInboxResponse
+	45, // 92: hopgate.v1.LedgerService.GetLogBounds:output_type -> hopgate.v1.GetLogBoundsResponse
+	47, // 93: hopgate.v1.LedgerService.FollowLog:output_type -> hopgate.v1.FollowLogResponse
+	49, // 94: hopgate.v1.LedgerService.GetOverview:output_type -> hopgate.v1.GetOverviewResponse
+	51, // 95: hopgate.v1.LedgerService.ListChannels:output_type -> hopgate.v1.ListChannelsResponse
+	56, // 96: hopgate.v1.LedgerService.ListRevisions:output_type -> hopgate.v1.ListRevisionsResponse
+	58, // 97: hopgate.v1.LedgerService.GetReplicaStatus:output_type -> hopgate.v1.GetReplicaStatusResponse
+	72, // [72:98] is the sub-list for method output_type
+	46, // [46:72] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_hopgate_v1_ledger_proto_init() }

@@ -756,13 +756,15 @@ func (x *Refusal) GetCount() uint64 {
 
 // InboxEntry is a message that the inbox application executed.
 type InboxEntry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cursor        uint64                 `protobuf:"varint,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	Sender        string                 `protobuf:"bytes,3,opt,name=sender,proto3" json:"sender,omitempty"`
-	Channel       string                 `protobuf:"bytes,4,opt,name=channel,proto3" json:"channel,omitempty"`
-	Ordered       bool                   `protobuf:"varint,5,opt,name=ordered,proto3" json:"ordered,omitempty"`
-	Payload       []byte                 `protobuf:"bytes,6,opt,name=payload,proto3" json:"payload,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Cursor  uint64                 `protobuf:"varint,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Id      string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Sender  string                 `protobuf:"bytes,3,opt,name=sender,proto3" json:"sender,omitempty"`
+	Channel string                 `protobuf:"bytes,4,opt,name=channel,proto3" json:"channel,omitempty"`
+	Ordered bool                   `protobuf:"varint,5,opt,name=ordered,proto3" json:"ordered,omitempty"`
+	Payload []byte                 `protobuf:"bytes,6,opt,name=payload,proto3" json:"payload,omitempty"`
+	// Set in a read of a consumer group.
+	Partition     uint32 `protobuf:"varint,7,opt,name=partition,proto3" json:"partition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -839,6 +841,93 @@ func (x *InboxEntry) GetPayload() []byte {
 	return nil
 }
 
+func (x *InboxEntry) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+// InboxGroup is a consumer group of the inbox.
+type InboxGroup struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The cursor up to which the group has committed every entry, and the number of entries behind it.
+	Committed uint64 `protobuf:"varint,2,opt,name=committed,proto3" json:"committed,omitempty"`
+	Lag       uint64 `protobuf:"varint,3,opt,name=lag,proto3" json:"lag,omitempty"`
+	// The workers whose lease has not expired.
+	WorkerCount uint32 `protobuf:"varint,4,opt,name=worker_count,json=workerCount,proto3" json:"worker_count,omitempty"`
+	// When committed last rose, or a call found it at the newest entry.
+	ProgressTime  *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=progress_time,json=progressTime,proto3" json:"progress_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InboxGroup) Reset() {
+	*x = InboxGroup{}
+	mi := &file_hopgate_v1_types_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InboxGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InboxGroup) ProtoMessage() {}
+
+func (x *InboxGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_hopgate_v1_types_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InboxGroup.ProtoReflect.Descriptor instead.
+func (*InboxGroup) Descriptor() ([]byte, []int) {
+	return file_hopgate_v1_types_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *InboxGroup) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *InboxGroup) GetCommitted() uint64 {
+	if x != nil {
+		return x.Committed
+	}
+	return 0
+}
+
+func (x *InboxGroup) GetLag() uint64 {
+	if x != nil {
+		return x.Lag
+	}
+	return 0
+}
+
+func (x *InboxGroup) GetWorkerCount() uint32 {
+	if x != nil {
+		return x.WorkerCount
+	}
+	return 0
+}
+
+func (x *InboxGroup) GetProgressTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ProgressTime
+	}
+	return nil
+}
+
 // Totals are a ledger's counters since its start.
 type Totals struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -858,7 +947,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_hopgate_v1_types_proto_msgTypes[9]
+	mi := &file_hopgate_v1_types_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +959,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_types_proto_msgTypes[9]
+	mi := &file_hopgate_v1_types_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +972,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_types_proto_rawDescGZIP(), []int{9}
+	return file_hopgate_v1_types_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Totals) GetSaved() uint64 {
@@ -967,7 +1056,7 @@ type OutboundLink struct {
 
 func (x *OutboundLink) Reset() {
 	*x = OutboundLink{}
-	mi := &file_hopgate_v1_types_proto_msgTypes[10]
+	mi := &file_hopgate_v1_types_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1068,7 @@ func (x *OutboundLink) String() string {
 func (*OutboundLink) ProtoMessage() {}
 
 func (x *OutboundLink) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_types_proto_msgTypes[10]
+	mi := &file_hopgate_v1_types_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1081,7 @@ func (x *OutboundLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutboundLink.ProtoReflect.Descriptor instead.
 func (*OutboundLink) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_types_proto_rawDescGZIP(), []int{10}
+	return file_hopgate_v1_types_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *OutboundLink) GetLink() *Link {
@@ -1061,7 +1150,7 @@ type AvoidedLink struct {
 
 func (x *AvoidedLink) Reset() {
 	*x = AvoidedLink{}
-	mi := &file_hopgate_v1_types_proto_msgTypes[11]
+	mi := &file_hopgate_v1_types_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1162,7 @@ func (x *AvoidedLink) String() string {
 func (*AvoidedLink) ProtoMessage() {}
 
 func (x *AvoidedLink) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_types_proto_msgTypes[11]
+	mi := &file_hopgate_v1_types_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1175,7 @@ func (x *AvoidedLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AvoidedLink.ProtoReflect.Descriptor instead.
 func (*AvoidedLink) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_types_proto_rawDescGZIP(), []int{11}
+	return file_hopgate_v1_types_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AvoidedLink) GetLink() *Link {
@@ -1143,7 +1232,7 @@ type InboundLink struct {
 
 func (x *InboundLink) Reset() {
 	*x = InboundLink{}
-	mi := &file_hopgate_v1_types_proto_msgTypes[12]
+	mi := &file_hopgate_v1_types_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1244,7 @@ func (x *InboundLink) String() string {
 func (*InboundLink) ProtoMessage() {}
 
 func (x *InboundLink) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_types_proto_msgTypes[12]
+	mi := &file_hopgate_v1_types_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1257,7 @@ func (x *InboundLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InboundLink.ProtoReflect.Descriptor instead.
 func (*InboundLink) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_types_proto_rawDescGZIP(), []int{12}
+	return file_hopgate_v1_types_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *InboundLink) GetLink() *Link {
@@ -1247,7 +1336,7 @@ type Stream struct {
 
 func (x *Stream) Reset() {
 	*x = Stream{}
-	mi := &file_hopgate_v1_types_proto_msgTypes[13]
+	mi := &file_hopgate_v1_types_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1348,7 @@ func (x *Stream) String() string {
 func (*Stream) ProtoMessage() {}
 
 func (x *Stream) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_types_proto_msgTypes[13]
+	mi := &file_hopgate_v1_types_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1361,7 @@ func (x *Stream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stream.ProtoReflect.Descriptor instead.
 func (*Stream) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_types_proto_rawDescGZIP(), []int{13}
+	return file_hopgate_v1_types_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Stream) GetDestination() string {
@@ -1350,7 +1439,7 @@ type StalledChannel struct {
 
 func (x *StalledChannel) Reset() {
 	*x = StalledChannel{}
-	mi := &file_hopgate_v1_types_proto_msgTypes[14]
+	mi := &file_hopgate_v1_types_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1451,7 @@ func (x *StalledChannel) String() string {
 func (*StalledChannel) ProtoMessage() {}
 
 func (x *StalledChannel) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_types_proto_msgTypes[14]
+	mi := &file_hopgate_v1_types_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1464,7 @@ func (x *StalledChannel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StalledChannel.ProtoReflect.Descriptor instead.
 func (*StalledChannel) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_types_proto_rawDescGZIP(), []int{14}
+	return file_hopgate_v1_types_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StalledChannel) GetSource() string {
@@ -1450,7 +1539,7 @@ type ClosedChannel struct {
 
 func (x *ClosedChannel) Reset() {
 	*x = ClosedChannel{}
-	mi := &file_hopgate_v1_types_proto_msgTypes[15]
+	mi := &file_hopgate_v1_types_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1462,7 +1551,7 @@ func (x *ClosedChannel) String() string {
 func (*ClosedChannel) ProtoMessage() {}
 
 func (x *ClosedChannel) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_types_proto_msgTypes[15]
+	mi := &file_hopgate_v1_types_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1475,7 +1564,7 @@ func (x *ClosedChannel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClosedChannel.ProtoReflect.Descriptor instead.
 func (*ClosedChannel) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_types_proto_rawDescGZIP(), []int{15}
+	return file_hopgate_v1_types_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ClosedChannel) GetDestination() string {
@@ -1538,7 +1627,7 @@ type ApplicationState struct {
 
 func (x *ApplicationState) Reset() {
 	*x = ApplicationState{}
-	mi := &file_hopgate_v1_types_proto_msgTypes[16]
+	mi := &file_hopgate_v1_types_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1550,7 +1639,7 @@ func (x *ApplicationState) String() string {
 func (*ApplicationState) ProtoMessage() {}
 
 func (x *ApplicationState) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_types_proto_msgTypes[16]
+	mi := &file_hopgate_v1_types_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1563,7 +1652,7 @@ func (x *ApplicationState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplicationState.ProtoReflect.Descriptor instead.
 func (*ApplicationState) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_types_proto_rawDescGZIP(), []int{16}
+	return file_hopgate_v1_types_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ApplicationState) GetName() string {
@@ -1656,7 +1745,7 @@ type DeferredStream struct {
 
 func (x *DeferredStream) Reset() {
 	*x = DeferredStream{}
-	mi := &file_hopgate_v1_types_proto_msgTypes[17]
+	mi := &file_hopgate_v1_types_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1757,7 @@ func (x *DeferredStream) String() string {
 func (*DeferredStream) ProtoMessage() {}
 
 func (x *DeferredStream) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_types_proto_msgTypes[17]
+	mi := &file_hopgate_v1_types_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1770,7 @@ func (x *DeferredStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeferredStream.ProtoReflect.Descriptor instead.
 func (*DeferredStream) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_types_proto_rawDescGZIP(), []int{17}
+	return file_hopgate_v1_types_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DeferredStream) GetSource() string {
@@ -1787,7 +1876,7 @@ const file_hopgate_v1_types_proto_rawDesc = "" +
 	"\x04link\x18\x05 \x01(\v2\x10.hopgate.v1.LinkR\x04link\x12\x1d\n" +
 	"\n" +
 	"claimed_id\x18\x06 \x01(\tR\tclaimedId\x12\x14\n" +
-	"\x05count\x18\a \x01(\x04R\x05count\"\x9a\x01\n" +
+	"\x05count\x18\a \x01(\x04R\x05count\"\xb8\x01\n" +
 	"\n" +
 	"InboxEntry\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x0e\n" +
@@ -1795,7 +1884,15 @@ const file_hopgate_v1_types_proto_rawDesc = "" +
 	"\x06sender\x18\x03 \x01(\tR\x06sender\x12\x18\n" +
 	"\achannel\x18\x04 \x01(\tR\achannel\x12\x18\n" +
 	"\aordered\x18\x05 \x01(\bR\aordered\x12\x18\n" +
-	"\apayload\x18\x06 \x01(\fR\apayload\"\x9d\x02\n" +
+	"\apayload\x18\x06 \x01(\fR\apayload\x12\x1c\n" +
+	"\tpartition\x18\a \x01(\rR\tpartition\"\xb4\x01\n" +
+	"\n" +
+	"InboxGroup\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
+	"\tcommitted\x18\x02 \x01(\x04R\tcommitted\x12\x10\n" +
+	"\x03lag\x18\x03 \x01(\x04R\x03lag\x12!\n" +
+	"\fworker_count\x18\x04 \x01(\rR\vworkerCount\x12?\n" +
+	"\rprogress_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\fprogressTime\"\x9d\x02\n" +
 	"\x06Totals\x12\x14\n" +
 	"\x05saved\x18\x01 \x01(\x04R\x05saved\x12\x18\n" +
 	"\aretried\x18\x02 \x01(\x04R\aretried\x12\x1c\n" +
@@ -1891,7 +1988,7 @@ func file_hopgate_v1_types_proto_rawDescGZIP() []byte {
 	return file_hopgate_v1_types_proto_rawDescData
 }
 
-var file_hopgate_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_hopgate_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_hopgate_v1_types_proto_goTypes = []any{
 	(*Error)(nil),                 // 0: hopgate.v1.Error
 	(*Link)(nil),                  // 1: hopgate.v1.Link
@@ -1902,53 +1999,55 @@ var file_hopgate_v1_types_proto_goTypes = []any{
 	(*OperationResult)(nil),       // 6: hopgate.v1.OperationResult
 	(*Refusal)(nil),               // 7: hopgate.v1.Refusal
 	(*InboxEntry)(nil),            // 8: hopgate.v1.InboxEntry
-	(*Totals)(nil),                // 9: hopgate.v1.Totals
-	(*OutboundLink)(nil),          // 10: hopgate.v1.OutboundLink
-	(*AvoidedLink)(nil),           // 11: hopgate.v1.AvoidedLink
-	(*InboundLink)(nil),           // 12: hopgate.v1.InboundLink
-	(*Stream)(nil),                // 13: hopgate.v1.Stream
-	(*StalledChannel)(nil),        // 14: hopgate.v1.StalledChannel
-	(*ClosedChannel)(nil),         // 15: hopgate.v1.ClosedChannel
-	(*ApplicationState)(nil),      // 16: hopgate.v1.ApplicationState
-	(*DeferredStream)(nil),        // 17: hopgate.v1.DeferredStream
-	nil,                           // 18: hopgate.v1.InboundLink.CountersEntry
-	(*timestamppb.Timestamp)(nil), // 19: google.protobuf.Timestamp
+	(*InboxGroup)(nil),            // 9: hopgate.v1.InboxGroup
+	(*Totals)(nil),                // 10: hopgate.v1.Totals
+	(*OutboundLink)(nil),          // 11: hopgate.v1.OutboundLink
+	(*AvoidedLink)(nil),           // 12: hopgate.v1.AvoidedLink
+	(*InboundLink)(nil),           // 13: hopgate.v1.InboundLink
+	(*Stream)(nil),                // 14: hopgate.v1.Stream
+	(*StalledChannel)(nil),        // 15: hopgate.v1.StalledChannel
+	(*ClosedChannel)(nil),         // 16: hopgate.v1.ClosedChannel
+	(*ApplicationState)(nil),      // 17: hopgate.v1.ApplicationState
+	(*DeferredStream)(nil),        // 18: hopgate.v1.DeferredStream
+	nil,                           // 19: hopgate.v1.InboundLink.CountersEntry
+	(*timestamppb.Timestamp)(nil), // 20: google.protobuf.Timestamp
 }
 var file_hopgate_v1_types_proto_depIdxs = []int32{
 	1,  // 0: hopgate.v1.Hop.link:type_name -> hopgate.v1.Link
-	19, // 1: hopgate.v1.Hop.sent_at:type_name -> google.protobuf.Timestamp
-	19, // 2: hopgate.v1.Hop.received_at:type_name -> google.protobuf.Timestamp
+	20, // 1: hopgate.v1.Hop.sent_at:type_name -> google.protobuf.Timestamp
+	20, // 2: hopgate.v1.Hop.received_at:type_name -> google.protobuf.Timestamp
 	1,  // 3: hopgate.v1.Attempt.path:type_name -> hopgate.v1.Link
-	19, // 4: hopgate.v1.Attempt.time:type_name -> google.protobuf.Timestamp
-	19, // 5: hopgate.v1.Attempt.expected_by:type_name -> google.protobuf.Timestamp
-	19, // 6: hopgate.v1.Header.deadline:type_name -> google.protobuf.Timestamp
+	20, // 4: hopgate.v1.Attempt.time:type_name -> google.protobuf.Timestamp
+	20, // 5: hopgate.v1.Attempt.expected_by:type_name -> google.protobuf.Timestamp
+	20, // 6: hopgate.v1.Header.deadline:type_name -> google.protobuf.Timestamp
 	4,  // 7: hopgate.v1.SourceStatus.header:type_name -> hopgate.v1.Header
 	3,  // 8: hopgate.v1.SourceStatus.attempts:type_name -> hopgate.v1.Attempt
-	19, // 9: hopgate.v1.SourceStatus.expected_by:type_name -> google.protobuf.Timestamp
-	19, // 10: hopgate.v1.SourceStatus.settle_by:type_name -> google.protobuf.Timestamp
-	19, // 11: hopgate.v1.SourceStatus.overdue_at:type_name -> google.protobuf.Timestamp
+	20, // 9: hopgate.v1.SourceStatus.expected_by:type_name -> google.protobuf.Timestamp
+	20, // 10: hopgate.v1.SourceStatus.settle_by:type_name -> google.protobuf.Timestamp
+	20, // 11: hopgate.v1.SourceStatus.overdue_at:type_name -> google.protobuf.Timestamp
 	0,  // 12: hopgate.v1.OperationResult.error:type_name -> hopgate.v1.Error
-	19, // 13: hopgate.v1.Refusal.time:type_name -> google.protobuf.Timestamp
+	20, // 13: hopgate.v1.Refusal.time:type_name -> google.protobuf.Timestamp
 	0,  // 14: hopgate.v1.Refusal.error:type_name -> hopgate.v1.Error
 	1,  // 15: hopgate.v1.Refusal.link:type_name -> hopgate.v1.Link
-	1,  // 16: hopgate.v1.OutboundLink.link:type_name -> hopgate.v1.Link
-	19, // 17: hopgate.v1.OutboundLink.oldest_time:type_name -> google.protobuf.Timestamp
-	1,  // 18: hopgate.v1.AvoidedLink.link:type_name -> hopgate.v1.Link
-	19, // 19: hopgate.v1.AvoidedLink.since:type_name -> google.protobuf.Timestamp
-	1,  // 20: hopgate.v1.InboundLink.link:type_name -> hopgate.v1.Link
-	19, // 21: hopgate.v1.InboundLink.accepted_at:type_name -> google.protobuf.Timestamp
-	19, // 22: hopgate.v1.InboundLink.blocked_since:type_name -> google.protobuf.Timestamp
-	18, // 23: hopgate.v1.InboundLink.counters:type_name -> hopgate.v1.InboundLink.CountersEntry
-	19, // 24: hopgate.v1.InboundLink.window_end:type_name -> google.protobuf.Timestamp
-	19, // 25: hopgate.v1.Stream.oldest_time:type_name -> google.protobuf.Timestamp
-	19, // 26: hopgate.v1.Stream.overdue_since:type_name -> google.protobuf.Timestamp
-	19, // 27: hopgate.v1.StalledChannel.since:type_name -> google.protobuf.Timestamp
-	19, // 28: hopgate.v1.ApplicationState.deferred_since:type_name -> google.protobuf.Timestamp
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	20, // 16: hopgate.v1.InboxGroup.progress_time:type_name -> google.protobuf.Timestamp
+	1,  // 17: hopgate.v1.OutboundLink.link:type_name -> hopgate.v1.Link
+	20, // 18: hopgate.v1.OutboundLink.oldest_time:type_name -> google.protobuf.Timestamp
+	1,  // 19: hopgate.v1.AvoidedLink.link:type_name -> hopgate.v1.Link
+	20, // 20: hopgate.v1.AvoidedLink.since:type_name -> google.protobuf.Timestamp
+	1,  // 21: hopgate.v1.InboundLink.link:type_name -> hopgate.v1.Link
+	20, // 22: hopgate.v1.InboundLink.accepted_at:type_name -> google.protobuf.Timestamp
+	20, // 23: hopgate.v1.InboundLink.blocked_since:type_name -> google.protobuf.Timestamp
+	19, // 24: hopgate.v1.InboundLink.counters:type_name -> hopgate.v1.InboundLink.CountersEntry
+	20, // 25: hopgate.v1.InboundLink.window_end:type_name -> google.protobuf.Timestamp
+	20, // 26: hopgate.v1.Stream.oldest_time:type_name -> google.protobuf.Timestamp
+	20, // 27: hopgate.v1.Stream.overdue_since:type_name -> google.protobuf.Timestamp
+	20, // 28: hopgate.v1.StalledChannel.since:type_name -> google.protobuf.Timestamp
+	20, // 29: hopgate.v1.ApplicationState.deferred_since:type_name -> google.protobuf.Timestamp
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_hopgate_v1_types_proto_init() }
@@ -1962,7 +2061,7 @@ func file_hopgate_v1_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hopgate_v1_types_proto_rawDesc), len(file_hopgate_v1_types_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -39,6 +39,8 @@ if (mode === "outcomes") {
     let count = 0;
     for await (const { outcomes } of client.followOutcomes("a")) if ((count += outcomes.length) >= messageCount) break;
   });
+} else if (mode === "consume") {
+  await measureStep(() => client.consume("b", "typescript", () => undefined, { stopAtEnd: true }));
 } else if (mode === "wait") {
   const ids = await sendMessages("b");
   await measureStep(() => Promise.all(ids.map((id) => client.waitForOutcome(id))));

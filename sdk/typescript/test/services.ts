@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { join } from "node:path";
 import { after, test } from "node:test";
-import { Client, HopgateError, type Message, type SettledOutcome } from "../src/index.js";
+import { Client, HopgateError, type GroupEntry, type Message, type SettledOutcome } from "../src/index.js";
 import { directory, runCommand } from "./commands.js";
 
 const OPTIONS = { timeout: 120_000 };
@@ -61,4 +61,37 @@ test("outcomes resume behind any cursor", OPTIONS, async () => {
 test("a generated key is the same in a message and in the options", OPTIONS, async () => {
   const [message, idempotencyKey] = [{ destination: "B", payload: "" }, await client.newIdempotencyKey("A")];
   assert.equal(await client.send("A", { ...message, idempotencyKey }), await client.send("A", message, { idempotencyKey }));
+});
+
+test("workers share a group by channel, and a failed handler's entry is delivered again", OPTIONS, async () => {
+  assert.equal(await client.createInboxGroup("A", "audit"), 0n);
+  const batch = Array.from({ length: 200 }, (_, index) => ({ destination: "A", channel: `c${index % 20}`, ordered: true, payload: String(index) }));
+  const ids = await client.sendBatch("B", batch);
+  await Promise.all(ids.map((id) => client.waitForOutcome(id as string)));
+  const received: GroupEntry[] = [];
+  const failure = new Error("the handler failed");
+  const options = { stopAtEnd: true, workerTimeoutMs: 60_000 };
+  const failAtTenth = (entry: GroupEntry) => (received.length < 9 ? received.push(entry) : Promise.reject(failure));
+  await assert.rejects(client.consume("A", "billing", failAtTenth, options), failure);
+  await Promise.all([1, 2].map(() => client.consume("A", "billing", (entry) => received.push(entry), options)));
+  assert.deepEqual(received.map(({ id }) => id).sort(), [...ids].sort());
+  const getChannel = (name: string) => received.filter(({ channel }) => channel === name).map(({ payload }) => Buffer.from(payload).toString());
+  for (const { channel } of batch.slice(0, 20)) {
+    const expected = batch.filter((message) => message.channel === channel).map(({ payload }) => payload);
+    assert.deepEqual(getChannel(channel), expected);
+  }
+  assert.equal(await client.commitInboxGroup("A", "audit", 150n), 150n);
+  const groups = (await client.listInboxGroups("A")).map(({ name, lag, workerCount }) => `${name} ${lag} ${workerCount}`);
+  assert.deepEqual(groups, ["audit 50 0", "billing 0 0"]);
+
+  const aborter = new AbortController();
+  const abort = () => {
+    aborter.abort();
+  };
+  await assert.rejects(client.consume("A", "audit", abort, { signal: aborter.signal }), { name: "AbortError" });
+  assert.equal((await client.listInboxGroups("A"))[0]?.committed, 151n);
+  await client.deleteInboxGroup("A", "audit");
+  await assert.rejects(client.consume("A", "audit", abort), /would miss the released entries up to cursor 200/);
+  await assert.rejects(client.consume("A", "a b", abort), { code: "invalid_argument" });
+  await assert.rejects(client.consume("A", "billing", abort, { workerTimeoutMs: 5 }), { code: "invalid_argument" });
 });

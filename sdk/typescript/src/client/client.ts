@@ -7,6 +7,7 @@ import { type Report, verifyProof } from "../verifier/verify.js";
 import { Writer } from "../verifier/wire.js";
 import { CertificateFile } from "./certificate.js";
 import { Confirmation } from "./confirmation.js";
+import { callGroup, type ConsumeOptions, type GroupEntry, GroupWorker, type InboxConnection } from "./consume.js";
 import { checkSourceDigest, type MessageOptions, type MessageQuery, SentDigests } from "./digests.js";
 import { type Credentials, loadCredentials, loadRegistry, selectDefaultClient } from "./directory.js";
 import { Endpoint } from "./endpoint.js";
@@ -20,11 +21,13 @@ import { createResubmission, PRODUCER_RETENTION_MS, type Submission } from "./re
 import {
   type CallResult,
   convertInboxEntry,
+  convertInboxGroup,
   convertOperationResult,
   convertOutcome,
   convertOutcomePage,
   decodeBytes,
   type InboxEntry,
+  type InboxGroup,
   type Outcome,
   type OutcomePage,
   type Pending,
@@ -685,6 +688,49 @@ export class Client {
   /** Releases the inbox entries up to and including `cursor`, for every consumer. It needs an administrator and is safe to repeat. */
   async commitInbox(ledger: string, cursor: bigint): Promise<void> {
     await this.call(ledger, "inbox", new Writer().writeByte(1).writeUint(convertCursor(cursor)).finish());
+  }
+
+  #connectInbox(ledger: string): InboxConnection {
+    return {
+      call: (input) => this.call(ledger, "inbox", input),
+      follow: (buildRequest, signal) => this.#follow(ledger, "FollowInbox", buildRequest, signal),
+      isClosed: () => this.#closer.signal.aborted,
+    };
+  }
+
+  /**
+   * Runs one worker of a consumer group, across failovers, outages and restores, until `signal` aborts or `handle` throws. It awaits `handle` for one
+   * entry at a time, and commits those that succeed. The workers of a group divide the entries by channel, and get those of a channel in order. It
+   * creates the group if the inbox has released no entry. It needs rules version 4.
+   *
+   * An entry is delivered again if its worker dies or is fenced before the commit, or if a restore loses the commit. So store the entry's ID
+   * together with its effect, and skip an ID that is stored.
+   */
+  async consume(ledger: string, group: string, handle: (entry: GroupEntry) => unknown, options: ConsumeOptions = {}): Promise<void> {
+    const { finality_delay_ms } = await this.#resolve(ledger, (registry) => registry.resolveLedger(ledger));
+    await new GroupWorker(this.#connectInbox(ledger), group, handle, options, finality_delay_ms).run();
+  }
+
+  /** Adds a consumer group that starts at the oldest retained entry, unless it exists. Returns the cursor behind which the group continues. */
+  async createInboxGroup(ledger: string, group: string): Promise<bigint> {
+    return BigInt((await callGroup(this.#connectInbox(ledger), { action: "create", group })).committed);
+  }
+
+  /** Commits the entries up to and including `cursor` for a group that has no workers. Returns the group's cursor, which never decreases. */
+  async commitInboxGroup(ledger: string, group: string, cursor: bigint): Promise<bigint> {
+    const value = Number(convertCursor(cursor));
+    checkRule(Number.isSafeInteger(value), "invalid_argument", `cursor is ${cursor}, and no entry has one above 2^53 - 1`);
+    return BigInt((await callGroup(this.#connectInbox(ledger), { action: "advance", group, cursor: value })).committed);
+  }
+
+  /** Removes a consumer group, and releases the entries that all remaining groups have committed. It needs its creator or an administrator. */
+  async deleteInboxGroup(ledger: string, group: string): Promise<void> {
+    await callGroup(this.#connectInbox(ledger), { action: "delete", group });
+  }
+
+  /** Returns the consumer groups in the order of their creation. */
+  async listInboxGroups(ledger: string): Promise<InboxGroup[]> {
+    return ((await this.#read(ledger, "GetOverview", {})).inboxGroups ?? []).map(convertInboxGroup);
   }
 }
 

@@ -15,6 +15,14 @@ interface RawInboxEntry {
   channel?: string;
   ordered?: boolean;
   payload?: string;
+  partition?: number;
+}
+interface RawInboxGroup {
+  name: string;
+  committed?: string;
+  lag?: string;
+  workerCount?: number;
+  progressTime: string;
 }
 export interface RawLink {
   id: number;
@@ -78,10 +86,10 @@ export interface Responses {
   GetKeyResult: { results?: RawOperationResult[] };
   FollowOutcomes: RawOutcomePage;
   FollowSequences: { watermark?: string; ranges?: string[]; next?: string };
-  GetOverview: { restore?: { unreconciledOwners?: string[] } };
+  GetOverview: { restore?: { unreconciledOwners?: string[] }; inboxGroups?: RawInboxGroup[] };
   GetProof: { proof?: string };
   Query: { response?: string };
-  FollowInbox: { entries?: RawInboxEntry[] };
+  FollowInbox: { entries?: RawInboxEntry[]; cursor?: string };
   ListRevisions: { revisions?: string[]; timeMs?: string; incarnation?: number; rulesVersion?: number; fenceTerm?: string };
 }
 
@@ -99,6 +107,17 @@ export interface InboxEntry {
   channel: string;
   ordered: boolean;
   payload: Uint8Array;
+}
+
+/** A consumer group of an inbox. */
+export interface InboxGroup {
+  name: string;
+  /** The cursor up to which the group has committed every entry. `lag` entries follow it. */
+  committed: bigint;
+  lag: bigint;
+  workerCount: number;
+  /** When `committed` last rose, or a call found it at the newest entry. */
+  progressAt: Date;
 }
 
 /** A decided message. */
@@ -187,6 +206,10 @@ export function convertOperationResult({ error, sent = [], output }: RawOperatio
 
 export function convertInboxEntry({ cursor, id, sender = "", channel = "", ordered = false, payload }: RawInboxEntry): InboxEntry {
   return { cursor: BigInt(cursor), id, sender, channel, ordered, payload: decodeBytes(payload) };
+}
+
+export function convertInboxGroup({ name, committed = "0", lag = "0", workerCount = 0, progressTime }: RawInboxGroup): InboxGroup {
+  return { name, committed: BigInt(committed), lag: BigInt(lag), workerCount, progressAt: new Date(progressTime) };
 }
 
 export function convertOutcomePage(page: RawOutcomePage): OutcomePage {
