@@ -44,6 +44,11 @@ Only the chosen ones were built, unless a figure is given.
 - **A deferral notice stopped the timeout of a lost cancellation.** I found that by reading, not by the simulator.
 - **A run of the reference network without a fault had 25,000 retries.** The timeout allowed 2 s for the acknowledgement, but a destination that only receives has interim blocks alone, and reads that timer a finality delay late.
   It showed only with interim blocks, which the lock-step tests have off by default. The timeout now has that delay. A regular block after each delivery would keep the shorter timeout, at a certificate each.
+- **A hub that dies holds a whole window of acknowledgements.** Their messages have executed, time out one after the other, and have the earliest deadlines. They took the base rate from the held ones, and a new ordered message
+  was withheld behind them. They go last now. Not on a fast path: few are affected there, and one that a short backlog had held would wait for the resends of every slow path.
+- **32 records of paths per stream.** With 39 silent hubs before a working one, a message was unsettled after 30 minutes, because a forgotten failure looks like an untested path. Failed paths have 256 records of their own.
+  Ranking detours by their links' timeouts needs no bound, but prefers a 10-minute window to a fast path that shares one suspected link.
+- **Each report made each group search.** In a saturated reference network that was 12.5% of the replicas' CPU. Merging a ledger's reports for 500 ms would delay the failover, so the limit is per group, and a change of its own route is exempt.
 - I planned reports that are repeated and expire. The leaders log each change once instead, so an answered probe refutes a stop without clearing it.
 
 ## Figures

@@ -380,3 +380,22 @@ func TestSlowAlternatePathGetsResendsAtTheBaseRate(t *testing.T) {
 		})
 	}
 }
+
+// The hub dies while the acknowledgements of 6,000 executed messages are in its challenge window. They time out later,
+// and their resends take 20 s at the base rate.
+func TestResendsOfMessagesThatPassedADeadHubDelayNoOther(t *testing.T) {
+	f := newTwinHubFixture(t)
+	journeys := f.recordJourneys()
+	ordered, unordered := newTimedSend("c", ir.Hour), newTimedSend("", ir.Hour)
+	ordered.Destination, unordered.Destination = gamma, gamma
+	f.alpha.Send(3000, unordered)
+	f.alpha.Send(3000, ordered)
+	f.Run(110 * ir.Second)
+	f.hub.IsDown = true
+	f.RunUntil(ir.Minute, "the first resend", func() bool { return f.countRetries() > 100 })
+	successor := f.alpha.Send(1, ordered)[0]
+	f.Run(windowFloor + ir.Second)
+	expectEqual(t, "the verdict of the successor", f.getVerdict(successor), ir.VerdictExecuted)
+	expectEqual(t, "its count of further attempts", journeys[successor].attemptCount, 0)
+	expectEqual(t, "the execution count", f.Finish(5*ir.Minute).Executed, 6001)
+}

@@ -169,6 +169,8 @@ func (s *Scheduler) selectResendRoute(stream *Stream, group *Group) (wake ir.Tim
 		if route != group.ResendRoute {
 			f.Next = 0
 		}
+		f.HasPassedStop = f.State == stateOverdue && s.summarizeLinks(f.Attempt.Path).stoppedAt != 0 &&
+			s.GetRoundTrip(f.Attempt.Path) > maxWindowRoundTrip
 		f.HasRerouteRate = f.State == stateHeld && current == conditionWorking
 		f.HasBetterRoute = (f.State == stateHeld || f.State == stateOverdue) && current < s.getCondition(stream, f.Attempt.Path)
 		if record := stream.findPath(route.Path); f.HasBetterRoute && f.State == stateOverdue && current != conditionWorking &&

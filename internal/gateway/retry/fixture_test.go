@@ -48,6 +48,8 @@ type fixture struct {
 	attempts          [][]inspect.AttemptStatus
 	lastAttemptNumber uint64
 	isOutboxFull      bool
+	// repeatedSequences has the sequence of each attempt after the first, in order.
+	repeatedSequences []uint64
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -89,7 +91,7 @@ func (f *fixture) RepeatMessage(_ string, message *backlog.Message, attempt insp
 	if count := len(*attempts); count > 0 && (*attempts)[count-1].Number >= attempt.Number {
 		f.t.Fatalf("message %d makes attempt %d after attempt %d", message.Sequence, attempt.Number, (*attempts)[count-1].Number)
 	}
-	*attempts = append(*attempts, attempt)
+	*attempts, f.repeatedSequences = append(*attempts, attempt), append(f.repeatedSequences, message.Sequence)
 	return nil
 }
 

@@ -51,6 +51,10 @@ type flight struct {
 	HasBetterRoute bool `json:",omitempty"`
 	// HasRerouteRate is set in stateHeld while ResendRoute works. A path that falls behind thus slows the resend.
 	HasRerouteRate bool `json:",omitempty"`
+	// HasPassedStop is set in stateOverdue if a reported stop explains the timeout on a path with a long round trip. The
+	// messages have probably arrived, and a whole window of acknowledgements is held. No successor waits for their resends,
+	// which go last until detourLead before their deadline requires them.
+	HasPassedStop bool `json:",omitempty"`
 	// Next is the lowest sequence that may still arrive over ResendRoute before its deadline.
 	Next uint64 `json:",omitempty"`
 }

@@ -41,7 +41,13 @@ func (r *linkRecord) hasFault() bool {
 	return r != nil && (r.Reports[0].Fault != 0 || r.Reports[1].Fault != 0)
 }
 
-// getHeldSince returns the earliest HeldSince of a stopped link.
+// getDelay returns what a slow link adds to its floor, within a factor of two.
+func (r *linkRecord) getDelay() ir.Duration {
+	return min(max(r.Reports[0].Delay, r.Reports[1].Delay), maxReportedDelay)
+}
+
+// getHeldSince returns the earliest block time of the sender whose batch a stopped link may hold. The receiver of a dead
+// sender does not know its backlog, which only the sender's last report of a delay shows.
 func (r *linkRecord) getHeldSince() ir.Time {
 	heldSince := ir.Never
 	for _, report := range r.Reports {
@@ -49,7 +55,7 @@ func (r *linkRecord) getHeldSince() ir.Time {
 			heldSince = min(heldSince, report.HeldSince)
 		}
 	}
-	return heldSince
+	return heldSince.Add(-2 * r.getDelay())
 }
 
 // ApplyLinkReport enters report into the table. It ignores one whose reporter is no end of a registered link.
@@ -111,7 +117,7 @@ func (s *Scheduler) summarizeLinks(path ir.Path) (summary linkSummary) {
 			summary.condition, summary.stoppedAt = max(summary.condition, ifStopped), max(summary.stoppedAt, link.StoppedAt)
 		case link.hasFault():
 			summary.condition = max(summary.condition, conditionDegraded)
-			summary.delay += min(max(link.Reports[0].Delay, link.Reports[1].Delay), maxReportedDelay)
+			summary.delay += link.getDelay()
 		}
 	}
 	for _, id := range path.Links() {

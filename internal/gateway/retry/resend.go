@@ -84,6 +84,9 @@ func (s *Scheduler) resendByDeadline(candidates []*resendCandidate) {
 		if !c.group.IsSettlement {
 			c.latestTime = c.message.First.Time.Add(c.group.Expiry.MinTimeout - c.group.ResendRoute.Floor)
 		}
+		if c.flight.HasPassedStop && c.latestTime.Sub(s.block.Time) > detourLead {
+			c.latestTime = ir.Never
+		}
 		index, _ := slices.BinarySearchFunc(queue, c, func(a, b *resendCandidate) int {
 			return cmp.Or(cmp.Compare(b.latestTime, a.latestTime), cmp.Compare(b.message.Sequence, a.message.Sequence))
 		})
@@ -172,7 +175,7 @@ func (s *Scheduler) findWaitingMessage(
 		return nil, nil, route
 	}
 	switch f := group.findFlight(sequence); {
-	case f.State == stateSent || f.State == stateStored || sequence < f.Next:
+	case f.State == stateSent || f.State == stateStored || f.HasPassedStop || sequence < f.Next:
 	case group.needsResend(f) && !group.IsRouteStale:
 		return group, f, group.ResendRoute
 	case f.State.isInTransit() && s.getCondition(stream, f.Attempt.Path) <= s.getCondition(stream, successorRoute.Path):

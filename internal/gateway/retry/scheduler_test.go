@@ -35,6 +35,11 @@ func TestStateOfAMessage(t *testing.T) {
 			f.runBlocks(3 * ir.Second)
 			f.reportFault(ir.LinkStalled, f.block.Time, "hub")
 		}, "sent: hub"},
+		"behind a stop of a link that its sender has reported as slow": {func(f *fixture) {
+			f.ApplyLinkReport(&ir.LinkReport{Link: f.getPath("hub")[1], Reporter: 3, Fault: ir.LinkSlow, Delay: 2 * ir.Second})
+			f.runBlocks(3 * ir.Second)
+			f.reportFault(ir.LinkUnreachable, f.block.Time, "hub")
+		}, "sent: hub twin"},
 		"behind a stop, before the detour": {func(f *fixture) {
 			f.reportFault(ir.LinkStalled, 0, "hub", "twin")
 			f.runBlocks(18 * ir.Second)
@@ -190,6 +195,30 @@ func TestSuccessorIsWithheldWhileItsPredecessorWaitsForAResend(t *testing.T) {
 			test.applyEvent(f)
 			if actual := f.describeMessage(f.saveMessage(ir.Minute, 1)); actual != test.expected {
 				t.Fatalf("the successor is %q, expected %q", actual, test.expected)
+			}
+		})
+	}
+}
+
+// Three messages time out on the path with a challenge window, behind a stop that holds only the fourth.
+func TestOrderOfResendsBehindAStop(t *testing.T) {
+	for timeout, expected := range map[ir.Duration][]uint64{ir.Hour: {4, 1, 2, 3}, 55 * ir.Second: {1, 2, 3, 4}} {
+		t.Run(timeout.Std().String(), func(t *testing.T) {
+			f := newFixture(t)
+			f.reportFault(ir.LinkStalled, 0, "hub", "twin")
+			f.runBlocks(21 * ir.Second)
+			for range 3 {
+				f.saveMessage(timeout, 0)
+			}
+			f.runBlocks(10 * ir.Second)
+			f.saveMessage(timeout, 0)
+			f.runBlocks(20 * ir.Second)
+			f.reportFault(ir.LinkStalled, f.block.Time.Add(-20*ir.Second), "far")
+			f.runBlocks(19 * ir.Second)
+			f.reportFault(0, 0, "hub")
+			f.runBlocks(minSearchInterval + blockInterval)
+			if resent := f.repeatedSequences[len(f.repeatedSequences)-4:]; !slices.Equal(resent, expected) {
+				t.Fatalf("the order of the resends is %v, expected %v", resent, expected)
 			}
 		})
 	}

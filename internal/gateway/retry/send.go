@@ -72,7 +72,7 @@ func (s *Scheduler) getFirstState(stream *Stream, predecessor uint64) flightStat
 	switch f := group.findFlight(predecessor); {
 	case f.State == stateDropped:
 		return stateDropped
-	case group.needsResend(f) && predecessor >= f.Next:
+	case group.needsResend(f) && !f.HasPassedStop && predecessor >= f.Next:
 		return stateQueued
 	}
 	return stateSent
