@@ -18,9 +18,9 @@ const firstWitnessTimeTimeout = 2 * longWitnessInterval
 // hasRefusedForwardStep reports whether this leader's clocks are far ahead of its block time.
 func (r *Replica) hasRefusedForwardStep() bool { return r.clock.refusedStep > maxWitnessTimeLead }
 
-// resumeWitnessPoll restarts a poll that has ended if the leader needs the witnesses' times.
+// resumeWitnessPoll restarts a poll that has ended or is slowed if the leader needs the witnesses' times.
 func (r *Replica) resumeWitnessPoll() {
-	if p := r.proposer.witnesses; p != nil && p.timer.timer == nil && r.hasRefusedForwardStep() {
+	if p := r.proposer.witnesses; p != nil && (p.timer.timer == nil || p.isSlowed) && r.hasRefusedForwardStep() {
 		r.setDeadline(&p.timer, r.env.Elapsed(), func(*Replica) { p.sendQueries() })
 	}
 }

@@ -25,6 +25,9 @@ const (
 	// Any other leader asks one replica at the long interval, or all if a poll for deliveries had no answer.
 	shortWitnessInterval = 20 * time.Millisecond
 	longWitnessInterval  = 500 * time.Millisecond
+	// deliveryPollInterval replaces the long one once every witness has agreed. A witness keeps 8 deliveries before gaps
+	// of 250 ms, so an interval of 2 s could miss one.
+	deliveryPollInterval = time.Second
 	// Each process gets at most one answer above maxSmallAnswerSize per longWitnessInterval.
 	maxSmallAnswerSize = 64 << 10
 )
@@ -43,6 +46,8 @@ type witnessPoll struct {
 	restartTime ir.Time
 	roundCount  int
 	timer       deadline
+	// isSlowed is set while timer has deliveryPollInterval.
+	isSlowed bool
 	// announcedIncarnations has the members' incarnations at the last block that was closed in service.
 	announcedIncarnations [ir.MaxSigners]uint64
 	hasServiceBlock       bool
@@ -253,9 +258,15 @@ func (p *witnessPoll) sendQueries() {
 		witness.responder = ""
 	}
 	interval := longWitnessInterval
-	if isWaiting {
+	if p.isSlowed = false; isWaiting {
 		interval = min(time.Duration(p.roundCount)*shortWitnessInterval, longWitnessInterval)
 	} else if isPolling {
+		// The last polls keep the long interval, so that one is close to the deadline.
+		p.isSlowed = isComplete && !r.hasRefusedForwardStep() &&
+			r.getNextBlockTime().Add(2*ir.Second) < p.machine.GetDeliveryDeadline()
+		if p.isSlowed {
+			interval = deliveryPollInterval
+		}
 		// All ledgers poll at the same block times, so that a witness confirms their queries with shared Raft rounds.
 		// The margin keeps a small correction of the clock from repeating a poll.
 		now := r.env.Elapsed() + r.clock.stampOffset

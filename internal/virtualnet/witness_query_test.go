@@ -2,6 +2,7 @@ package virtualnet_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/fallowmere/hopgate/internal/ledger"
 	"github.com/fallowmere/hopgate/internal/ledger/clientwire"
@@ -18,4 +19,20 @@ func TestWitnessConfirmsNothingForAQueryThatItCannotParse(t *testing.T) {
 	}
 	n.restartFrom(disks)
 	n.requireWait(alpha, ledger.Blocker{Ledger: beta, Reason: ledger.BlockSilent})
+}
+
+func TestServingLeadersPollForDeliveriesOncePerSecond(t *testing.T) {
+	n := startPair(t, "light_client")
+	n.World.RunFor(10 * time.Second)
+	queryCount := 0
+	n.World.Filter = func(_, _ string, frame []byte) bool {
+		if clientwire.Kind(frame[0]) == clientwire.KindWitnessQuery {
+			queryCount++
+		}
+		return true
+	}
+	n.World.RunFor(20 * time.Second)
+	if queryCount < 38 || queryCount > 42 {
+		t.Errorf("two leaders sent %d queries in 20 s, expected about 40", queryCount)
+	}
 }
