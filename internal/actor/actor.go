@@ -41,6 +41,8 @@ type Environment interface {
 	// Send queues frame for the process named to and never blocks. Frames may be lost; those
 	// that arrive are normally in order. The caller must not modify frame afterwards.
 	Send(to string, frame []byte)
+	// SendParts is Send of head followed by tail, without a copy. Frames to several processes may share a tail.
+	SendParts(to string, head, tail []byte)
 	// ReleaseConnection closes the connection to peer, if any, without a Disconnect hint. The next
 	// frame from either side opens a new one.
 	ReleaseConnection(peer string)

@@ -233,7 +233,8 @@ func (r *Replica) sendRaftMessage(message *pb.Message) {
 		peer.follower.sentAt, peer.follower.sentCommit = r.env.Elapsed(), message.GetCommit()
 		r.consensus.readContext = max(r.consensus.readContext, getReadContext(message))
 	}
-	r.env.Send(peer.name, appendRaftMessage(r.startPeerFrame(peer, frameRaft, getRaftMessageSize(message)), message))
+	head, tail := appendRaftMessage(r.startPeerFrame(peer, frameRaft, getRaftHeadSize(message)), message)
+	r.env.SendParts(peer.name, head, tail)
 }
 
 // isRedundant reports whether a leader's message can be dropped. A follower needs the commit index

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"github.com/fallowmere/hopgate/internal/statemachine"
@@ -29,9 +30,9 @@ func FuzzDecodeRaftMessage(f *testing.F) {
 		if err != nil {
 			return
 		}
-		encoded := appendRaftMessage(nil, message)
+		encoded := slices.Concat(appendRaftMessage(nil, message))
 		again, err := decodeRaftMessage(wire.NewReader(encoded), 1, 2)
-		if err != nil || !bytes.Equal(appendRaftMessage(nil, again), encoded) {
+		if err != nil || !bytes.Equal(slices.Concat(appendRaftMessage(nil, again)), encoded) {
 			t.Errorf("%v became %v, error %v", message, again, err)
 		}
 	})

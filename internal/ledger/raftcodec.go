@@ -18,26 +18,26 @@ const (
 	heartbeatContextSize = 8
 )
 
-func getRaftMessageSize(message *pb.Message) int {
-	size := len(message.GetContext())
-	for _, entry := range message.GetEntries() {
-		size += maxEntryOverhead + len(entry.GetData())
-	}
-	return size
+// getRaftHeadSize bounds the variable part of what appendRaftMessage appends.
+func getRaftHeadSize(message *pb.Message) int {
+	entries := message.GetEntries()
+	return len(message.GetContext()) + maxEntryOverhead*len(entries) + getDataSize(entries[:max(len(entries)-1, 0)])
 }
 
 // appendRaftMessage omits the sender and the receiver, which the transport authenticates, and the
-// entries' indices, which follow from the message's.
-func appendRaftMessage(frame []byte, message *pb.Message) []byte {
+// entries' indices, which follow from the message's. The encoding is head followed by tail, which is the last entry's
+// data itself, so that the appends to all followers share it.
+func appendRaftMessage(frame []byte, message *pb.Message) (head, tail []byte) {
 	frame = wire.AppendBool(append(frame, byte(message.GetType())), message.GetReject())
 	for _, value := range [...]uint64{message.GetTerm(), message.GetLogTerm(), message.GetIndex(), message.GetCommit(), message.GetRejectHint()} {
 		frame = wire.AppendUint(frame, value)
 	}
 	frame = wire.AppendUint(wire.AppendBytes(frame, message.GetContext()), len(message.GetEntries()))
 	for _, entry := range message.GetEntries() {
-		frame = wire.AppendBytes(wire.AppendUint(frame, entry.GetTerm()), entry.GetData())
+		frame = wire.AppendUint(wire.AppendUint(append(frame, tail...), entry.GetTerm()), len(entry.GetData()))
+		tail = entry.GetData()
 	}
-	return frame
+	return frame, tail
 }
 
 // decodedMessage holds a message and the targets of its pointers in one allocation.

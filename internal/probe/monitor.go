@@ -72,6 +72,12 @@ func (m *Monitor) Send(to string, frame []byte) {
 	m.Environment.Send(to, frame)
 }
 
+// SendParts implements actor.Environment. No reply is sent in parts.
+func (m *Monitor) SendParts(to string, head, tail []byte) {
+	m.MarkUsed(to)
+	m.Environment.SendParts(to, head, tail)
+}
+
 // CountRefusal records a refusal. Send does so for those that go to processes.
 func (m *Monitor) CountRefusal(submitter Submitter, code ir.Code) {
 	key := refusalKey{submitter: submitter, code: code}

@@ -48,13 +48,14 @@ type connection struct {
 }
 
 // writeFrames packs frames into full TLS records, and the records into few system calls.
-func (c *connection) writeFrames(writer *bufio.Writer, frames [][]byte) {
+func (c *connection) writeFrames(writer *bufio.Writer, frames []outboundFrame) {
 	c.isActive = true
 	c.socket.cork()
 	writer.Reset(c.stream)
 	for _, frame := range frames {
-		_, _ = writer.Write(binary.BigEndian.AppendUint32(writer.AvailableBuffer(), uint32(len(frame))))
-		_, _ = writer.Write(frame)
+		_, _ = writer.Write(binary.BigEndian.AppendUint32(writer.AvailableBuffer(), uint32(frame.getSize())))
+		_, _ = writer.Write(frame.head)
+		_, _ = writer.Write(frame.tail)
 	}
 	_ = writer.Flush()
 	c.socket.uncork()

@@ -37,6 +37,19 @@ func TestFramesArriveIntactAndInOrder(t *testing.T) {
 	}
 }
 
+func TestPartsArriveAsOneFrame(t *testing.T) {
+	network := newTestNetwork(t)
+	a, b := network.startProcess("a", ""), network.startProcess("b", loopbackAddress)
+	tail := bytes.Repeat([]byte{7}, 3*maxRecordSize)
+	a.runEvent(func() {
+		a.environment.SendParts("b", []byte("oversized"), make([]byte, actor.MaxFrameSize))
+		a.environment.SendParts("b", []byte("first"), tail)
+		a.environment.SendParts("a", []byte("second"), tail)
+	})
+	b.expectText("a", "first"+string(tail))
+	a.expectText("a", "second"+string(tail))
+}
+
 func TestSendToSelf(t *testing.T) {
 	a := newTestNetwork(t).startProcess("a", "")
 	a.sendText("a", "loop")

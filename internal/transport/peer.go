@@ -10,15 +10,20 @@ const (
 	// maxQueuedSize bounds the bytes that wait for one peer, in its queue and in its socket's backlog.
 	maxQueuedSize = 2 * actor.MaxFrameSize
 	// queueEntrySize is charged per queued frame, so that empty frames are bounded too.
-	queueEntrySize = 32
+	queueEntrySize = 48
 	// maxRetainedQueueLength is the capacity up to which an emptied queue is reused.
 	maxRetainedQueueLength = 256
 )
 
+// outboundFrame is one frame: head followed by tail.
+type outboundFrame struct{ head, tail []byte }
+
+func (f outboundFrame) getSize() int { return len(f.head) + len(f.tail) }
+
 // peer is the outbound state for one name. At most one of connection and dial is set.
 type peer struct {
 	name       string
-	queue      [][]byte
+	queue      []outboundFrame
 	queuedSize int
 	isDirty    bool // listed in Runtime.dirtyPeers
 	connection *connection
@@ -47,22 +52,22 @@ func (r *Runtime) getPeer(name string) *peer {
 	return remote
 }
 
-func (r *Runtime) queueFrame(to string, frame []byte) {
+func (r *Runtime) queueFrame(to string, frame outboundFrame) {
 	switch {
-	case len(frame) > actor.MaxFrameSize:
-		r.config.Logger.Error("dropped an oversized frame", "peer", to, "size", len(frame), "limit", actor.MaxFrameSize)
+	case frame.getSize() > actor.MaxFrameSize:
+		r.config.Logger.Error("dropped an oversized frame", "peer", to, "size", frame.getSize(), "limit", actor.MaxFrameSize)
 		r.counters.framesDropped.Add(1)
 		return
 	case r.getBlockedPeers().outbound[to]:
 		r.counters.framesDropped.Add(1)
 		return
 	case to == r.config.Name:
-		owned := append([]byte{}, frame...)
+		owned := append(append([]byte{}, frame.head...), frame.tail...)
 		r.addTimer(0, func() { r.actor.Receive(to, owned) })
 		return
 	}
 	remote := r.getPeer(to)
-	queuedSize := remote.queuedSize + queueEntrySize + len(frame)
+	queuedSize := remote.queuedSize + queueEntrySize + frame.getSize()
 	backlogSize := 0
 	if remote.connection != nil {
 		backlogSize = int(remote.connection.socket.backlogSize.Load())

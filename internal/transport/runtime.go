@@ -256,7 +256,11 @@ func (e environment) Now() time.Time               { return time.Now().Round(0) 
 func (e environment) Elapsed() time.Duration       { return e.runtime.getElapsed() }
 func (e environment) Random() *rand.Rand           { return e.runtime.random }
 func (e environment) Logger() *slog.Logger         { return e.runtime.config.Logger }
-func (e environment) Send(to string, frame []byte) { e.runtime.queueFrame(to, frame) }
+func (e environment) Send(to string, frame []byte) { e.SendParts(to, frame, nil) }
+
+func (e environment) SendParts(to string, head, tail []byte) {
+	e.runtime.queueFrame(to, outboundFrame{head: head, tail: tail})
+}
 
 func (e environment) ReleaseConnection(peer string) { e.runtime.releaseConnection(peer) }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/actor"
@@ -74,6 +75,8 @@ func (w *World) SetLinkDelay(from, to string, delay time.Duration) {
 }
 
 // Send fails the sender of an oversized frame, so that a test cannot overlook it.
+func (i *incarnation) SendParts(to string, head, tail []byte) { i.Send(to, slices.Concat(head, tail)) }
+
 func (i *incarnation) Send(to string, frame []byte) {
 	if len(frame) > actor.MaxFrameSize {
 		i.Fail(fmt.Errorf("frame of %d bytes for %s exceeds the limit of %d", len(frame), to, actor.MaxFrameSize))
