@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/client"
@@ -85,6 +86,15 @@ func TestServiceLosesAndRepeatsNoEffectWhenItsProcessesAreKilled(t *testing.T) {
 		}
 		return count
 	}
+	// A commit follows within about 100 ms, so this polls faster than WaitUntil.
+	waitForUncommittedCredit := func(previousCount int) {
+		testnet.WaitUntil(t, "a payment is credited", func() bool {
+			for attempt := 0; attempt < 1000 && countCredits() == previousCount; attempt++ {
+				time.Sleep(time.Millisecond)
+			}
+			return countCredits() > previousCount
+		})
+	}
 	follower, workers := startProcess("follow"), []*process{startProcess("work"), startProcess("work")}
 	for round := range roundCount {
 		for range paymentsPerRound {
@@ -96,7 +106,15 @@ func TestServiceLosesAndRepeatsNoEffectWhenItsProcessesAreKilled(t *testing.T) {
 			payments, expectedBalances[payment.Account] = append(payments, payment), append(expectedBalances[payment.Account], balance)
 		}
 		input := testnet.WriteFile(t, "payments.json", string(app.EncodeJSON(payments)))
+		previousCount := countCredits()
 		sender := startProcess("send", input)
+		if round == 1 || round == 2 {
+			waitForUncommittedCredit(previousCount)
+			for index, worker := range workers {
+				worker.kill()
+				workers[index] = startProcess("work")
+			}
+		}
 		waitForSends := func(count int) {
 			testnet.WaitUntil(t, fmt.Sprint(count, " payments are sent"), func() bool {
 				if sender.hasExited() { // A send fails if its ledger is down for long.
@@ -110,9 +128,6 @@ func TestServiceLosesAndRepeatsNoEffectWhenItsProcessesAreKilled(t *testing.T) {
 		follower.kill()
 		follower = startProcess("follow")
 		switch round {
-		case 1, 2:
-			workers[round-1].kill()
-			workers[round-1] = startProcess("work")
 		case 3:
 			n.RequireNoError(workers[0].command.Process.Signal(syscall.SIGSTOP))
 		case 5:

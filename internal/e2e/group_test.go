@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -166,4 +167,38 @@ func TestWorkerContinuesFromTheRestoredCursor(t *testing.T) {
 	worker.Wait()
 	expectServiceError(t, n, "inbox --ledger alpha --group billing --commit 5", "from before a restore")
 	expectGroupEntries(t, n, "--group billing", nil)
+}
+
+func TestWorkerStartsNoEntryAfterItsLeaseMayHaveExpired(t *testing.T) {
+	t.Parallel()
+	n := testnet.Start(t, testnet.Options{Topology: fmt.Sprintf(serviceTopology, "")})
+	fillInbox(t, n, 2) // The worker gets both in one response.
+	ctx, sdk := openServiceClient(t, n)
+	const workerTimeout = 2 * time.Second
+	replicas := []string{"alpha-r1", "alpha-r2", "alpha-r3", "alpha-r4"}
+	var isPaused atomic.Bool
+	var resumption sync.WaitGroup
+	defer resumption.Wait()
+	errEnough, hasPaused := errors.New("the worker got a second entry"), false
+	err := sdk.Consume(ctx, "alpha", "billing", client.ConsumeOptions{WorkerTimeout: workerTimeout}, func(entry client.GroupEntry) error {
+		if isPaused.Load() {
+			t.Errorf("the worker started %s, though it could not renew its lease", entry.ID)
+		}
+		if hasPaused {
+			return errEnough
+		}
+		hasPaused = true
+		isPaused.Store(true)
+		n.PauseProcesses(replicas...)
+		time.Sleep(workerTimeout + time.Second) // A longer sleep has the same effect.
+		resumption.Go(func() {
+			time.Sleep(workerTimeout / 4)
+			isPaused.Store(false)
+			n.ResumeProcesses(replicas...)
+		})
+		return nil
+	})
+	if !errors.Is(err, errEnough) {
+		t.Errorf("the worker ended with %v", err)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -284,5 +285,18 @@ func TestDiagnose(t *testing.T) {
 		if !slices.Equal(actual, test.expected) {
 			t.Errorf("%s: the findings are %q, expected %q", test.name, actual, test.expected)
 		}
+	}
+}
+
+func TestFullInboxNamesItsSlowestGroup(t *testing.T) {
+	o := newHealthyObservation(testnet.Init(t, testnet.Options{Topology: formatTopology("protocol: light_client")}).LoadRegistry())
+	overview, now := o.Ledgers["B"].Overview, timestamppb.New(o.Time)
+	overview.Applications = []*hopgatev1.ApplicationState{{Name: "inbox", DeferredCount: 1}}
+	overview.InboxGroups = []*hopgatev1.InboxGroup{{Name: "billing", Lag: 2, ProgressTime: now}, {Name: "audit", Lag: 9, ProgressTime: now}}
+	findings := health.Diagnose(*o.Observation)
+	if !slices.ContainsFunc(findings, func(finding health.Finding) bool {
+		return strings.Contains(finding.Reason, "group audit holds back 9 entries") && strings.Contains(finding.Remedy, "--group audit --delete")
+	}) {
+		t.Errorf("no finding names the group audit: %+v", findings)
 	}
 }

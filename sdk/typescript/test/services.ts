@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { Client, HopgateError, type GroupEntry, type Message, type SettledOutcome } from "../src/index.js";
-import { directory, runCommand } from "./commands.js";
+import { copyData, directory, restoreLedger, runCommand } from "./commands.js";
 
 const OPTIONS = { timeout: 120_000 };
 const bundleDirectory = join(directory, "alice-bundle");
@@ -94,4 +94,21 @@ test("workers share a group by channel, and a failed handler's entry is delivere
   await assert.rejects(client.consume("A", "audit", abort), /would miss the released entries up to cursor 200/);
   await assert.rejects(client.consume("A", "a b", abort), { code: "invalid_argument" });
   await assert.rejects(client.consume("A", "billing", abort, { workerTimeoutMs: 5 }), { code: "invalid_argument" });
+});
+
+test("a worker continues from the restored cursor", OPTIONS, async () => {
+  const id = await client.send("B", { destination: "A", payload: "" });
+  await client.waitForOutcome(id);
+  await copyData("A", "data", "backup");
+  await runCommand("up");
+  const [received, aborter]: [string[], AbortController] = [[], new AbortController()];
+  let restoration: Promise<void> | undefined;
+  const handle = (entry: GroupEntry) => {
+    received.push(`${entry.id} ${entry.cursor}`);
+    if (restoration) aborter.abort();
+    restoration ??= restoreLedger("A");
+  };
+  await assert.rejects(client.consume("A", "billing", handle, { workerTimeoutMs: 600_000, signal: aborter.signal }), { name: "AbortError" });
+  await restoration;
+  assert.deepEqual(received, [`${id} 201`, `${id} 10000000000201`]);
 });
