@@ -18,7 +18,10 @@ import (
 // confirmationConcurrency bounds the requests with which ListFailed asks the source.
 const confirmationConcurrency = 16
 
-var errEndOfLog = errors.New("the end of the log is reached")
+var (
+	errEndOfLog     = errors.New("the end of the log is reached")
+	errHasCandidate = errors.New("a message has failed or may fail")
+)
 
 // FailedMessage is a message that will never execute.
 type FailedMessage struct {
@@ -68,6 +71,9 @@ func (c *Client) ListFailed(
 	if err != nil {
 		return nil, false, err
 	}
+	if isEmpty, err := scan.checkEmptyAtSource(ctx); isEmpty || err != nil {
+		return nil, isEmpty, err
+	}
 	scan.sourceEnd = bounds.Next
 	if err := scan.readLog(ctx, filter.Destination, LogHistory, scan.addDecisions); err != nil {
 		return nil, false, err
@@ -82,6 +88,22 @@ func (c *Client) ListFailed(
 		return cmp.Or(a.id.Compare(b.id.Stream), cmp.Compare(a.id.Sequence, b.id.Sequence))
 	})
 	return scan.failures, !scan.isPruned, nil
+}
+
+// checkEmptyAtSource reports whether the source knows that every matching message has executed.
+func (s *failureScan) checkEmptyAtSource(ctx context.Context) (bool, error) {
+	f := &s.filter
+	if !s.client.Registry().GetLedgerByName(f.Source).HasRulesV4() || s.hasRestoredEnd() {
+		return false, nil
+	}
+	gaps, err := s.client.ListMessages(ctx, MessageQuery{
+		Source: f.Source, Destination: f.Destination, Application: f.Application, Sender: f.Sender, Channel: f.Channel,
+		MinSequence: f.MinSequence, Verdicts: []string{"failed", "pending"},
+	}, func(ListedMessage) error { return errHasCandidate })
+	if errors.Is(err, errHasCandidate) {
+		return false, nil
+	}
+	return err == nil && len(gaps) == 0, err
 }
 
 // readLog visits the records that a log has now. A busy ledger can prune the oldest ones meanwhile.

@@ -65,6 +65,7 @@ var procedures = map[string]procedure{
 	rpc.LedgerServiceGetSettlementsProcedure:         {role: registry.ClientReader},
 	rpc.LedgerServiceGetSourceStatusProcedure:        {role: registry.ClientReader},
 	rpc.LedgerServiceListArrivalsProcedure:           {role: registry.ClientReader},
+	rpc.LedgerServiceListMessagesProcedure:           {role: registry.ClientReader},
 	rpc.LedgerServiceListOutcomesProcedure:           {role: registry.ClientReader},
 	rpc.LedgerServiceListUnsettledProcedure:          {role: registry.ClientReader},
 	rpc.LedgerServiceQueryProcedure:                  {role: registry.ClientReader, hasPages: true},

@@ -116,11 +116,11 @@ func (s *server) ListArrivals(ctx context.Context, request *connect.Request[hopg
 }
 
 // checkUnsettledFilter refuses a name that the registry lacks, which would match nothing.
-func checkUnsettledFilter(current *registry.Registry, request *hopgatev1.ListUnsettledRequest) *ir.Error {
-	if name := request.Destination; name != "" && current.GetLedgerByName(name) == nil {
+func checkStreamFilter(current *registry.Registry, destination, application string) *ir.Error {
+	if name := destination; name != "" && current.GetLedgerByName(name) == nil {
 		return ir.Errorf(ir.CodeUnknownLedger, "destination is %.80q, and no ledger has that name", name)
 	}
-	if name := request.Application; name != "" && current.GetApplication(name) == nil {
+	if name := application; name != "" && current.GetApplication(name) == nil {
 		return ir.Errorf(ir.CodeUnknownApplication, "application is %.80q, and no application has that name", name)
 	}
 	return nil
@@ -138,7 +138,7 @@ func (s *server) ListUnsettled(ctx context.Context, request *connect.Request[hop
 	}
 	limit := getPageLength(request.Msg.Limit)
 	return serveRead(ctx, s, func(gateway inspect.Gateway) (inspect.UnsettledPage, *ir.Error) {
-		if err := checkUnsettledFilter(gateway.GetRegistry(), request.Msg); err != nil {
+		if err := checkStreamFilter(gateway.GetRegistry(), request.Msg.Destination, request.Msg.Application); err != nil {
 			return inspect.UnsettledPage{}, err
 		}
 		return gateway.ReadUnsettledPage(after, limit, inspect.UnsettledFilter{

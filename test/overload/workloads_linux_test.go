@@ -123,6 +123,9 @@ func listWorkloads() []workload {
 		newReadWorkload(sourceID, rpc.LedgerServiceListOutcomesProcedure, func(random *rand.Rand) proto.Message {
 			return &hopgatev1.ListOutcomesRequest{Application: drawElement(random, "", "lending")}
 		}),
+		newReadWorkload(sourceID, rpc.LedgerServiceListMessagesProcedure, func(random *rand.Rand) proto.Message {
+			return &hopgatev1.ListMessagesRequest{Channel: drawElement(random, "", "absent"), Verdicts: []string{drawElement(random, "pending", "executed", "failed")}}
+		}),
 		newReadWorkload(sourceID, rpc.LedgerServiceGetKeyResultProcedure, func(random *rand.Rand) proto.Message {
 			return &hopgatev1.GetKeyResultRequest{Sender: drawElement(random, heavyClients...), Key: fmt.Sprint(random.Uint64())}
 		}),

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 
@@ -19,7 +20,7 @@ import (
 func newMessagesCommand(c *command.Context) *cobra.Command {
 	target := &cobra.Command{
 		Use:   "messages",
-		Short: "List unsettled messages with what they wait for, or failed ones for sending again",
+		Short: "List unsettled messages with what they wait for, all messages, or failed ones for sending again",
 		Args:  cobra.NoArgs,
 	}
 	var query health.MessageQuery
@@ -32,15 +33,24 @@ func newMessagesCommand(c *command.Context) *cobra.Command {
 	via := flags.String("via", "", "list only the messages whose path has this ledger X, or this link A,B")
 	flags.BoolVar(&query.OverdueOnly, "overdue", false, "list only the messages whose outcome is overdue")
 	flags.BoolVar(&query.UnknownOnly, "unknown", false, "list only the messages that wait for hopgate resolve")
-	flags.Uint64Var(&query.MinSequence, "min-sequence", 0, "list only the failed messages from this sequence on")
-	flags.BoolVar(&query.Failed, "failed", false, "list failed messages instead; needs --ledger and --to")
+	flags.Uint64Var(&query.MinSequence, "min-sequence", 0, "with --failed or --all: list only the messages from this sequence on")
+	flags.BoolVar(&query.Failed, "failed", false, "list the messages that will never execute instead; needs --ledger and --to")
 	printsBatch := flags.Bool("batch", false, "print the failed messages as input for send --batch")
 	newChannel := flags.String("new-channel", "", "the channel in the lines of --batch (default: the original one)")
+	search := addSearchFlags(target)
 	return runWithClient(c, target, func(ctx context.Context, network *client.Client, _ []string) error {
 		query.Via = splitList(*via)
 		switch {
-		case (*printsBatch || query.MinSequence > 0) && !query.Failed, *newChannel != "" && !*printsBatch:
-			return command.UsageErrorf("--batch and --min-sequence need --failed, and --new-channel needs --batch")
+		case *printsBatch && !query.Failed, *newChannel != "" && !*printsBatch:
+			return command.UsageErrorf("--batch needs --failed, and --new-channel needs --batch")
+		case search.isEnabled && (query.Failed || query.OverdueOnly || query.UnknownOnly || len(query.Via) > 0):
+			return command.UsageErrorf("--all takes none of --failed, --overdue, --unknown and --via; use --verdict")
+		case search.isEnabled:
+			return search.printMessages(ctx, c, network, query.MessageFilter)
+		case slices.ContainsFunc([]string{"verdict", "since", "until", "limit", "archive"}, flags.Changed):
+			return command.UsageErrorf("--verdict, --since, --until, --limit and --archive need --all")
+		case query.MinSequence > 0 && !query.Failed:
+			return command.UsageErrorf("--min-sequence needs --failed or --all")
 		case query.Failed && (query.Source == "" || query.Destination == "" || query.OverdueOnly || len(query.Via) > 0):
 			return command.UsageErrorf("--failed needs --ledger and --to, and takes neither --overdue nor --via")
 		case query.Failed && query.UnknownOnly:

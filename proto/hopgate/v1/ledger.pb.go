@@ -1343,6 +1343,357 @@ func (x *ListUnsettledResponse) GetNextPageToken() []byte {
 	return nil
 }
 
+type ListMessagesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The previous response's next_page_token, or empty. The other fields but limit must not change within a list.
+	PageToken string `protobuf:"bytes,1,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// 0 or more than 1,000 means 1,000.
+	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Each of the other fields, unless empty, restricts the list.
+	Destination string `protobuf:"bytes,3,opt,name=destination,proto3" json:"destination,omitempty"`
+	Application string `protobuf:"bytes,4,opt,name=application,proto3" json:"application,omitempty"`
+	// Also matches a message's caller.
+	Sender  string `protobuf:"bytes,5,opt,name=sender,proto3" json:"sender,omitempty"`
+	Channel string `protobuf:"bytes,6,opt,name=channel,proto3" json:"channel,omitempty"`
+	// Names of verdicts. "pending" includes outcome_unknown, and "failed" is every verdict without an execution.
+	Verdicts []string `protobuf:"bytes,7,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	// The range of ListedMessage.time, which includes since and excludes until.
+	Since         *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=since,proto3" json:"since,omitempty"`
+	Until         *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=until,proto3" json:"until,omitempty"`
+	MinSequence   uint64                 `protobuf:"varint,10,opt,name=min_sequence,json=minSequence,proto3" json:"min_sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListMessagesRequest) Reset() {
+	*x = ListMessagesRequest{}
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListMessagesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListMessagesRequest) ProtoMessage() {}
+
+func (x *ListMessagesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListMessagesRequest.ProtoReflect.Descriptor instead.
+func (*ListMessagesRequest) Descriptor() ([]byte, []int) {
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ListMessagesRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+func (x *ListMessagesRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ListMessagesRequest) GetDestination() string {
+	if x != nil {
+		return x.Destination
+	}
+	return ""
+}
+
+func (x *ListMessagesRequest) GetApplication() string {
+	if x != nil {
+		return x.Application
+	}
+	return ""
+}
+
+func (x *ListMessagesRequest) GetSender() string {
+	if x != nil {
+		return x.Sender
+	}
+	return ""
+}
+
+func (x *ListMessagesRequest) GetChannel() string {
+	if x != nil {
+		return x.Channel
+	}
+	return ""
+}
+
+func (x *ListMessagesRequest) GetVerdicts() []string {
+	if x != nil {
+		return x.Verdicts
+	}
+	return nil
+}
+
+func (x *ListMessagesRequest) GetSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+func (x *ListMessagesRequest) GetUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Until
+	}
+	return nil
+}
+
+func (x *ListMessagesRequest) GetMinSequence() uint64 {
+	if x != nil {
+		return x.MinSequence
+	}
+	return 0
+}
+
+// The fields without a comment are as in Outcome.
+type ListedMessage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// "pending" or outcome_unknown for an unsettled message.
+	Verdict  string `protobuf:"bytes,2,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	Result   []byte `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
+	Sender   string `protobuf:"bytes,4,opt,name=sender,proto3" json:"sender,omitempty"`
+	Caller   string `protobuf:"bytes,5,opt,name=caller,proto3" json:"caller,omitempty"`
+	Channel  string `protobuf:"bytes,6,opt,name=channel,proto3" json:"channel,omitempty"`
+	Resolved bool   `protobuf:"varint,7,opt,name=resolved,proto3" json:"resolved,omitempty"`
+	// The time of the settlement, or that of the send for an unsettled message.
+	Time          *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListedMessage) Reset() {
+	*x = ListedMessage{}
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListedMessage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListedMessage) ProtoMessage() {}
+
+func (x *ListedMessage) ProtoReflect() protoreflect.Message {
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListedMessage.ProtoReflect.Descriptor instead.
+func (*ListedMessage) Descriptor() ([]byte, []int) {
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ListedMessage) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *ListedMessage) GetVerdict() string {
+	if x != nil {
+		return x.Verdict
+	}
+	return ""
+}
+
+func (x *ListedMessage) GetResult() []byte {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+func (x *ListedMessage) GetSender() string {
+	if x != nil {
+		return x.Sender
+	}
+	return ""
+}
+
+func (x *ListedMessage) GetCaller() string {
+	if x != nil {
+		return x.Caller
+	}
+	return ""
+}
+
+func (x *ListedMessage) GetChannel() string {
+	if x != nil {
+		return x.Channel
+	}
+	return ""
+}
+
+func (x *ListedMessage) GetResolved() bool {
+	if x != nil {
+		return x.Resolved
+	}
+	return false
+}
+
+func (x *ListedMessage) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+// ListGap is a reason why a list may lack matching messages.
+type ListGap struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// pruned, older_rules or restored.
+	Cause string `protobuf:"bytes,1,opt,name=cause,proto3" json:"cause,omitempty"`
+	// No absent message has a later time.
+	End           *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	Detail        string                 `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListGap) Reset() {
+	*x = ListGap{}
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListGap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListGap) ProtoMessage() {}
+
+func (x *ListGap) ProtoReflect() protoreflect.Message {
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListGap.ProtoReflect.Descriptor instead.
+func (*ListGap) Descriptor() ([]byte, []int) {
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ListGap) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *ListGap) GetEnd() *timestamppb.Timestamp {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *ListGap) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
+type ListMessagesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The work per page is bounded, so a filter can make a page short or empty.
+	Messages []*ListedMessage `protobuf:"bytes,1,rep,name=messages,proto3" json:"messages,omitempty"`
+	// Empty on the last page.
+	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// Only the last page has gaps. If it has none, the list is complete.
+	Gaps          []*ListGap `protobuf:"bytes,3,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListMessagesResponse) Reset() {
+	*x = ListMessagesResponse{}
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListMessagesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListMessagesResponse) ProtoMessage() {}
+
+func (x *ListMessagesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListMessagesResponse.ProtoReflect.Descriptor instead.
+func (*ListMessagesResponse) Descriptor() ([]byte, []int) {
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ListMessagesResponse) GetMessages() []*ListedMessage {
+	if x != nil {
+		return x.Messages
+	}
+	return nil
+}
+
+func (x *ListMessagesResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+func (x *ListMessagesResponse) GetGaps() []*ListGap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
 type GetKeyResultRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The client that wrote with key.
@@ -1354,7 +1705,7 @@ type GetKeyResultRequest struct {
 
 func (x *GetKeyResultRequest) Reset() {
 	*x = GetKeyResultRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[20]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1717,7 @@ func (x *GetKeyResultRequest) String() string {
 func (*GetKeyResultRequest) ProtoMessage() {}
 
 func (x *GetKeyResultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[20]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1730,7 @@ func (x *GetKeyResultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetKeyResultRequest.ProtoReflect.Descriptor instead.
 func (*GetKeyResultRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetKeyResultRequest) GetSender() string {
@@ -1406,7 +1757,7 @@ type GetKeyResultResponse struct {
 
 func (x *GetKeyResultResponse) Reset() {
 	*x = GetKeyResultResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[21]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1769,7 @@ func (x *GetKeyResultResponse) String() string {
 func (*GetKeyResultResponse) ProtoMessage() {}
 
 func (x *GetKeyResultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[21]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1782,7 @@ func (x *GetKeyResultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetKeyResultResponse.ProtoReflect.Descriptor instead.
 func (*GetKeyResultResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetKeyResultResponse) GetResults() []*OperationResult {
@@ -1465,7 +1816,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[22]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1477,7 +1828,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[22]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1490,7 +1841,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Outcome) GetCursor() string {
@@ -1570,7 +1921,7 @@ type ListOutcomesRequest struct {
 
 func (x *ListOutcomesRequest) Reset() {
 	*x = ListOutcomesRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[23]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1933,7 @@ func (x *ListOutcomesRequest) String() string {
 func (*ListOutcomesRequest) ProtoMessage() {}
 
 func (x *ListOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[23]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1946,7 @@ func (x *ListOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*ListOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListOutcomesRequest) GetAfter() string {
@@ -1633,7 +1984,7 @@ type ListOutcomesResponse struct {
 
 func (x *ListOutcomesResponse) Reset() {
 	*x = ListOutcomesResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[24]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1996,7 @@ func (x *ListOutcomesResponse) String() string {
 func (*ListOutcomesResponse) ProtoMessage() {}
 
 func (x *ListOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[24]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +2009,7 @@ func (x *ListOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*ListOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListOutcomesResponse) GetOutcomes() []*Outcome {
@@ -1694,7 +2045,7 @@ type FollowOutcomesRequest struct {
 
 func (x *FollowOutcomesRequest) Reset() {
 	*x = FollowOutcomesRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[25]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1706,7 +2057,7 @@ func (x *FollowOutcomesRequest) String() string {
 func (*FollowOutcomesRequest) ProtoMessage() {}
 
 func (x *FollowOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[25]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1719,7 +2070,7 @@ func (x *FollowOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*FollowOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FollowOutcomesRequest) GetAfter() string {
@@ -1754,7 +2105,7 @@ type FollowOutcomesResponse struct {
 
 func (x *FollowOutcomesResponse) Reset() {
 	*x = FollowOutcomesResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[26]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1766,7 +2117,7 @@ func (x *FollowOutcomesResponse) String() string {
 func (*FollowOutcomesResponse) ProtoMessage() {}
 
 func (x *FollowOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[26]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1779,7 +2130,7 @@ func (x *FollowOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*FollowOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *FollowOutcomesResponse) GetOutcomes() []*Outcome {
@@ -1808,7 +2159,7 @@ type FollowSequencesRequest struct {
 
 func (x *FollowSequencesRequest) Reset() {
 	*x = FollowSequencesRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[27]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1820,7 +2171,7 @@ func (x *FollowSequencesRequest) String() string {
 func (*FollowSequencesRequest) ProtoMessage() {}
 
 func (x *FollowSequencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[27]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1833,7 +2184,7 @@ func (x *FollowSequencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowSequencesRequest.ProtoReflect.Descriptor instead.
 func (*FollowSequencesRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *FollowSequencesRequest) GetSource() string {
@@ -1871,7 +2222,7 @@ type FollowSequencesResponse struct {
 
 func (x *FollowSequencesResponse) Reset() {
 	*x = FollowSequencesResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[28]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1883,7 +2234,7 @@ func (x *FollowSequencesResponse) String() string {
 func (*FollowSequencesResponse) ProtoMessage() {}
 
 func (x *FollowSequencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[28]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1896,7 +2247,7 @@ func (x *FollowSequencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowSequencesResponse.ProtoReflect.Descriptor instead.
 func (*FollowSequencesResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *FollowSequencesResponse) GetWatermark() uint64 {
@@ -1931,7 +2282,7 @@ type GetProofRequest struct {
 
 func (x *GetProofRequest) Reset() {
 	*x = GetProofRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[29]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1943,7 +2294,7 @@ func (x *GetProofRequest) String() string {
 func (*GetProofRequest) ProtoMessage() {}
 
 func (x *GetProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[29]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1956,7 +2307,7 @@ func (x *GetProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProofRequest.ProtoReflect.Descriptor instead.
 func (*GetProofRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetProofRequest) GetId() string {
@@ -1983,7 +2334,7 @@ type GetProofResponse struct {
 
 func (x *GetProofResponse) Reset() {
 	*x = GetProofResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[30]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1995,7 +2346,7 @@ func (x *GetProofResponse) String() string {
 func (*GetProofResponse) ProtoMessage() {}
 
 func (x *GetProofResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[30]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2008,7 +2359,7 @@ func (x *GetProofResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProofResponse.ProtoReflect.Descriptor instead.
 func (*GetProofResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetProofResponse) GetProof() []byte {
@@ -2028,7 +2379,7 @@ type CertifyHistoryRequest struct {
 
 func (x *CertifyHistoryRequest) Reset() {
 	*x = CertifyHistoryRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[31]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2040,7 +2391,7 @@ func (x *CertifyHistoryRequest) String() string {
 func (*CertifyHistoryRequest) ProtoMessage() {}
 
 func (x *CertifyHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[31]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2053,7 +2404,7 @@ func (x *CertifyHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertifyHistoryRequest.ProtoReflect.Descriptor instead.
 func (*CertifyHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CertifyHistoryRequest) GetIndex() uint64 {
@@ -2075,7 +2426,7 @@ type CertifyHistoryResponse struct {
 
 func (x *CertifyHistoryResponse) Reset() {
 	*x = CertifyHistoryResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[32]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2087,7 +2438,7 @@ func (x *CertifyHistoryResponse) String() string {
 func (*CertifyHistoryResponse) ProtoMessage() {}
 
 func (x *CertifyHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[32]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2100,7 +2451,7 @@ func (x *CertifyHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertifyHistoryResponse.ProtoReflect.Descriptor instead.
 func (*CertifyHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CertifyHistoryResponse) GetCertificate() []byte {
@@ -2128,7 +2479,7 @@ type ListRefusalsRequest struct {
 
 func (x *ListRefusalsRequest) Reset() {
 	*x = ListRefusalsRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[33]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2140,7 +2491,7 @@ func (x *ListRefusalsRequest) String() string {
 func (*ListRefusalsRequest) ProtoMessage() {}
 
 func (x *ListRefusalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[33]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2153,7 +2504,7 @@ func (x *ListRefusalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRefusalsRequest.ProtoReflect.Descriptor instead.
 func (*ListRefusalsRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListRefusalsRequest) GetAfter() uint64 {
@@ -2179,7 +2530,7 @@ type ListRefusalsResponse struct {
 
 func (x *ListRefusalsResponse) Reset() {
 	*x = ListRefusalsResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[34]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2191,7 +2542,7 @@ func (x *ListRefusalsResponse) String() string {
 func (*ListRefusalsResponse) ProtoMessage() {}
 
 func (x *ListRefusalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[34]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2204,7 +2555,7 @@ func (x *ListRefusalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRefusalsResponse.ProtoReflect.Descriptor instead.
 func (*ListRefusalsResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListRefusalsResponse) GetRefusals() []*Refusal {
@@ -2224,7 +2575,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[35]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2236,7 +2587,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[35]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2249,7 +2600,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *QueryRequest) GetApplication() string {
@@ -2275,7 +2626,7 @@ type QueryResponse struct {
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[36]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2287,7 +2638,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[36]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2300,7 +2651,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *QueryResponse) GetResponse() []byte {
@@ -2320,7 +2671,7 @@ type FollowQueryRequest struct {
 
 func (x *FollowQueryRequest) Reset() {
 	*x = FollowQueryRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[37]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2332,7 +2683,7 @@ func (x *FollowQueryRequest) String() string {
 func (*FollowQueryRequest) ProtoMessage() {}
 
 func (x *FollowQueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[37]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2345,7 +2696,7 @@ func (x *FollowQueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowQueryRequest.ProtoReflect.Descriptor instead.
 func (*FollowQueryRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *FollowQueryRequest) GetApplication() string {
@@ -2372,7 +2723,7 @@ type FollowQueryResponse struct {
 
 func (x *FollowQueryResponse) Reset() {
 	*x = FollowQueryResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[38]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2384,7 +2735,7 @@ func (x *FollowQueryResponse) String() string {
 func (*FollowQueryResponse) ProtoMessage() {}
 
 func (x *FollowQueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[38]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2397,7 +2748,7 @@ func (x *FollowQueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowQueryResponse.ProtoReflect.Descriptor instead.
 func (*FollowQueryResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *FollowQueryResponse) GetResponse() []byte {
@@ -2423,7 +2774,7 @@ type ReadInboxRequest struct {
 
 func (x *ReadInboxRequest) Reset() {
 	*x = ReadInboxRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[39]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2435,7 +2786,7 @@ func (x *ReadInboxRequest) String() string {
 func (*ReadInboxRequest) ProtoMessage() {}
 
 func (x *ReadInboxRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[39]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2448,7 +2799,7 @@ func (x *ReadInboxRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadInboxRequest.ProtoReflect.Descriptor instead.
 func (*ReadInboxRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ReadInboxRequest) GetAfter() uint64 {
@@ -2492,7 +2843,7 @@ type ReadInboxResponse struct {
 
 func (x *ReadInboxResponse) Reset() {
 	*x = ReadInboxResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[40]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2504,7 +2855,7 @@ func (x *ReadInboxResponse) String() string {
 func (*ReadInboxResponse) ProtoMessage() {}
 
 func (x *ReadInboxResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[40]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2517,7 +2868,7 @@ func (x *ReadInboxResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadInboxResponse.ProtoReflect.Descriptor instead.
 func (*ReadInboxResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ReadInboxResponse) GetEntries() []*InboxEntry {
@@ -2553,7 +2904,7 @@ type FollowInboxRequest struct {
 
 func (x *FollowInboxRequest) Reset() {
 	*x = FollowInboxRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[41]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2565,7 +2916,7 @@ func (x *FollowInboxRequest) String() string {
 func (*FollowInboxRequest) ProtoMessage() {}
 
 func (x *FollowInboxRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[41]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2578,7 +2929,7 @@ func (x *FollowInboxRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowInboxRequest.ProtoReflect.Descriptor instead.
 func (*FollowInboxRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *FollowInboxRequest) GetAfter() uint64 {
@@ -2614,7 +2965,7 @@ type FollowInboxResponse struct {
 
 func (x *FollowInboxResponse) Reset() {
 	*x = FollowInboxResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[42]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2626,7 +2977,7 @@ func (x *FollowInboxResponse) String() string {
 func (*FollowInboxResponse) ProtoMessage() {}
 
 func (x *FollowInboxResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[42]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2639,7 +2990,7 @@ func (x *FollowInboxResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowInboxResponse.ProtoReflect.Descriptor instead.
 func (*FollowInboxResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *FollowInboxResponse) GetEntries() []*InboxEntry {
@@ -2665,7 +3016,7 @@ type GetLogBoundsRequest struct {
 
 func (x *GetLogBoundsRequest) Reset() {
 	*x = GetLogBoundsRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[43]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2677,7 +3028,7 @@ func (x *GetLogBoundsRequest) String() string {
 func (*GetLogBoundsRequest) ProtoMessage() {}
 
 func (x *GetLogBoundsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[43]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2690,7 +3041,7 @@ func (x *GetLogBoundsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogBoundsRequest.ProtoReflect.Descriptor instead.
 func (*GetLogBoundsRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GetLogBoundsRequest) GetLog() Log {
@@ -2714,7 +3065,7 @@ type GetLogBoundsResponse struct {
 
 func (x *GetLogBoundsResponse) Reset() {
 	*x = GetLogBoundsResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[44]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2726,7 +3077,7 @@ func (x *GetLogBoundsResponse) String() string {
 func (*GetLogBoundsResponse) ProtoMessage() {}
 
 func (x *GetLogBoundsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[44]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2739,7 +3090,7 @@ func (x *GetLogBoundsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogBoundsResponse.ProtoReflect.Descriptor instead.
 func (*GetLogBoundsResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetLogBoundsResponse) GetFirst() uint64 {
@@ -2773,7 +3124,7 @@ type FollowLogRequest struct {
 
 func (x *FollowLogRequest) Reset() {
 	*x = FollowLogRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[45]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2785,7 +3136,7 @@ func (x *FollowLogRequest) String() string {
 func (*FollowLogRequest) ProtoMessage() {}
 
 func (x *FollowLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[45]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2798,7 +3149,7 @@ func (x *FollowLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowLogRequest.ProtoReflect.Descriptor instead.
 func (*FollowLogRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *FollowLogRequest) GetLog() Log {
@@ -2829,7 +3180,7 @@ type FollowLogResponse struct {
 
 func (x *FollowLogResponse) Reset() {
 	*x = FollowLogResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[46]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2841,7 +3192,7 @@ func (x *FollowLogResponse) String() string {
 func (*FollowLogResponse) ProtoMessage() {}
 
 func (x *FollowLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[46]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2854,7 +3205,7 @@ func (x *FollowLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowLogResponse.ProtoReflect.Descriptor instead.
 func (*FollowLogResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *FollowLogResponse) GetFirst() uint64 {
@@ -2886,7 +3237,7 @@ type GetOverviewRequest struct {
 
 func (x *GetOverviewRequest) Reset() {
 	*x = GetOverviewRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[47]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2898,7 +3249,7 @@ func (x *GetOverviewRequest) String() string {
 func (*GetOverviewRequest) ProtoMessage() {}
 
 func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[47]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2911,7 +3262,7 @@ func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOverviewRequest.ProtoReflect.Descriptor instead.
 func (*GetOverviewRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 type GetOverviewResponse struct {
@@ -2950,7 +3301,7 @@ type GetOverviewResponse struct {
 
 func (x *GetOverviewResponse) Reset() {
 	*x = GetOverviewResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[48]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2962,7 +3313,7 @@ func (x *GetOverviewResponse) String() string {
 func (*GetOverviewResponse) ProtoMessage() {}
 
 func (x *GetOverviewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[48]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2975,7 +3326,7 @@ func (x *GetOverviewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOverviewResponse.ProtoReflect.Descriptor instead.
 func (*GetOverviewResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *GetOverviewResponse) GetLedger() string {
@@ -3128,7 +3479,7 @@ type ListChannelsRequest struct {
 
 func (x *ListChannelsRequest) Reset() {
 	*x = ListChannelsRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[49]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3140,7 +3491,7 @@ func (x *ListChannelsRequest) String() string {
 func (*ListChannelsRequest) ProtoMessage() {}
 
 func (x *ListChannelsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[49]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3153,7 +3504,7 @@ func (x *ListChannelsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChannelsRequest.ProtoReflect.Descriptor instead.
 func (*ListChannelsRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ListChannelsRequest) GetPageToken() []byte {
@@ -3175,7 +3526,7 @@ type ListChannelsResponse struct {
 
 func (x *ListChannelsResponse) Reset() {
 	*x = ListChannelsResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[50]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3187,7 +3538,7 @@ func (x *ListChannelsResponse) String() string {
 func (*ListChannelsResponse) ProtoMessage() {}
 
 func (x *ListChannelsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[50]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3200,7 +3551,7 @@ func (x *ListChannelsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChannelsResponse.ProtoReflect.Descriptor instead.
 func (*ListChannelsResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ListChannelsResponse) GetStalledChannels() []*StalledChannel {
@@ -3237,7 +3588,7 @@ type ArchiveState struct {
 
 func (x *ArchiveState) Reset() {
 	*x = ArchiveState{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[51]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3249,7 +3600,7 @@ func (x *ArchiveState) String() string {
 func (*ArchiveState) ProtoMessage() {}
 
 func (x *ArchiveState) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[51]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3262,7 +3613,7 @@ func (x *ArchiveState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveState.ProtoReflect.Descriptor instead.
 func (*ArchiveState) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ArchiveState) GetOldestTime() *timestamppb.Timestamp {
@@ -3304,7 +3655,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[52]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3316,7 +3667,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[52]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3329,7 +3680,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Restore) GetIncarnation() uint32 {
@@ -3388,7 +3739,7 @@ type SequenceRange struct {
 
 func (x *SequenceRange) Reset() {
 	*x = SequenceRange{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[53]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3400,7 +3751,7 @@ func (x *SequenceRange) String() string {
 func (*SequenceRange) ProtoMessage() {}
 
 func (x *SequenceRange) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[53]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3413,7 +3764,7 @@ func (x *SequenceRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequenceRange.ProtoReflect.Descriptor instead.
 func (*SequenceRange) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *SequenceRange) GetSource() string {
@@ -3460,7 +3811,7 @@ type ListRevisionsRequest struct {
 
 func (x *ListRevisionsRequest) Reset() {
 	*x = ListRevisionsRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[54]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3472,7 +3823,7 @@ func (x *ListRevisionsRequest) String() string {
 func (*ListRevisionsRequest) ProtoMessage() {}
 
 func (x *ListRevisionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[54]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3485,7 +3836,7 @@ func (x *ListRevisionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevisionsRequest.ProtoReflect.Descriptor instead.
 func (*ListRevisionsRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ListRevisionsRequest) GetAfter() uint64 {
@@ -3515,7 +3866,7 @@ type ListRevisionsResponse struct {
 
 func (x *ListRevisionsResponse) Reset() {
 	*x = ListRevisionsResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[55]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3527,7 +3878,7 @@ func (x *ListRevisionsResponse) String() string {
 func (*ListRevisionsResponse) ProtoMessage() {}
 
 func (x *ListRevisionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[55]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3540,7 +3891,7 @@ func (x *ListRevisionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevisionsResponse.ProtoReflect.Descriptor instead.
 func (*ListRevisionsResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ListRevisionsResponse) GetRevisions() [][]byte {
@@ -3593,7 +3944,7 @@ type GetReplicaStatusRequest struct {
 
 func (x *GetReplicaStatusRequest) Reset() {
 	*x = GetReplicaStatusRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[56]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3605,7 +3956,7 @@ func (x *GetReplicaStatusRequest) String() string {
 func (*GetReplicaStatusRequest) ProtoMessage() {}
 
 func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[56]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3618,7 +3969,7 @@ func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicaStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{56}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 type GetReplicaStatusResponse struct {
@@ -3638,7 +3989,7 @@ type GetReplicaStatusResponse struct {
 
 func (x *GetReplicaStatusResponse) Reset() {
 	*x = GetReplicaStatusResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[57]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3650,7 +4001,7 @@ func (x *GetReplicaStatusResponse) String() string {
 func (*GetReplicaStatusResponse) ProtoMessage() {}
 
 func (x *GetReplicaStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[57]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3663,7 +4014,7 @@ func (x *GetReplicaStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicaStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{57}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *GetReplicaStatusResponse) GetLeader() string {
@@ -3795,7 +4146,37 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\vapplication\x18\x06 \x01(\tR\vapplication\"u\n" +
 	"\x15ListUnsettledResponse\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.hopgate.v1.SourceStatusR\bmessages\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"?\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\xe3\x02\n" +
+	"\x13ListMessagesRequest\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x01 \x01(\tR\tpageToken\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12 \n" +
+	"\vdestination\x18\x03 \x01(\tR\vdestination\x12 \n" +
+	"\vapplication\x18\x04 \x01(\tR\vapplication\x12\x16\n" +
+	"\x06sender\x18\x05 \x01(\tR\x06sender\x12\x18\n" +
+	"\achannel\x18\x06 \x01(\tR\achannel\x12\x1a\n" +
+	"\bverdicts\x18\a \x03(\tR\bverdicts\x120\n" +
+	"\x05since\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x120\n" +
+	"\x05until\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x12!\n" +
+	"\fmin_sequence\x18\n" +
+	" \x01(\x04R\vminSequence\"\xe7\x01\n" +
+	"\rListedMessage\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
+	"\averdict\x18\x02 \x01(\tR\averdict\x12\x16\n" +
+	"\x06result\x18\x03 \x01(\fR\x06result\x12\x16\n" +
+	"\x06sender\x18\x04 \x01(\tR\x06sender\x12\x16\n" +
+	"\x06caller\x18\x05 \x01(\tR\x06caller\x12\x18\n" +
+	"\achannel\x18\x06 \x01(\tR\achannel\x12\x1a\n" +
+	"\bresolved\x18\a \x01(\bR\bresolved\x12.\n" +
+	"\x04time\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"e\n" +
+	"\aListGap\x12\x14\n" +
+	"\x05cause\x18\x01 \x01(\tR\x05cause\x12,\n" +
+	"\x03end\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x03end\x12\x16\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\"\x9e\x01\n" +
+	"\x14ListMessagesResponse\x125\n" +
+	"\bmessages\x18\x01 \x03(\v2\x19.hopgate.v1.ListedMessageR\bmessages\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12'\n" +
+	"\x04gaps\x18\x03 \x03(\v2\x13.hopgate.v1.ListGapR\x04gaps\"?\n" +
 	"\x13GetKeyResultRequest\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\tR\x06sender\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\"M\n" +
@@ -3965,7 +4346,7 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\x0fLOG_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
 	"LOG_EVENTS\x10\x01\x12\x0f\n" +
-	"\vLOG_HISTORY\x10\x022\xa6\x11\n" +
+	"\vLOG_HISTORY\x10\x022\xf9\x11\n" +
 	"\rLedgerService\x12?\n" +
 	"\x06Submit\x12\x19.hopgate.v1.SubmitRequest\x1a\x1a.hopgate.v1.SubmitResponse\x12U\n" +
 	"\fSubmitStream\x12\x1f.hopgate.v1.SubmitStreamRequest\x1a .hopgate.v1.SubmitStreamResponse(\x010\x01\x12Z\n" +
@@ -3976,6 +4357,7 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\vFindArrival\x12\x1e.hopgate.v1.FindArrivalRequest\x1a\x1f.hopgate.v1.FindArrivalResponse\x12Q\n" +
 	"\fListArrivals\x12\x1f.hopgate.v1.ListArrivalsRequest\x1a .hopgate.v1.ListArrivalsResponse\x12T\n" +
 	"\rListUnsettled\x12 .hopgate.v1.ListUnsettledRequest\x1a!.hopgate.v1.ListUnsettledResponse\x12Q\n" +
+	"\fListMessages\x12\x1f.hopgate.v1.ListMessagesRequest\x1a .hopgate.v1.ListMessagesResponse\x12Q\n" +
 	"\fGetKeyResult\x12\x1f.hopgate.v1.GetKeyResultRequest\x1a .hopgate.v1.GetKeyResultResponse\x12Q\n" +
 	"\fListOutcomes\x12\x1f.hopgate.v1.ListOutcomesRequest\x1a .hopgate.v1.ListOutcomesResponse\x12Y\n" +
 	"\x0eFollowOutcomes\x12!.hopgate.v1.FollowOutcomesRequest\x1a\".hopgate.v1.FollowOutcomesResponse0\x01\x12\\\n" +
@@ -4007,7 +4389,7 @@ func file_hopgate_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_hopgate_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_hopgate_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
+var file_hopgate_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
 var file_hopgate_v1_ledger_proto_goTypes = []any{
 	(Log)(0),                               // 0: hopgate.v1.Log
 	(*SubmitRequest)(nil),                  // 1: hopgate.v1.SubmitRequest
@@ -4030,169 +4412,181 @@ var file_hopgate_v1_ledger_proto_goTypes = []any{
 	(*ListArrivalsResponse)(nil),           // 18: hopgate.v1.ListArrivalsResponse
 	(*ListUnsettledRequest)(nil),           // 19: hopgate.v1.ListUnsettledRequest
 	(*ListUnsettledResponse)(nil),          // 20: hopgate.v1.ListUnsettledResponse
-	(*GetKeyResultRequest)(nil),            // 21: hopgate.v1.GetKeyResultRequest
-	(*GetKeyResultResponse)(nil),           // 22: hopgate.v1.GetKeyResultResponse
-	(*Outcome)(nil),                        // 23: hopgate.v1.Outcome
-	(*ListOutcomesRequest)(nil),            // 24: hopgate.v1.ListOutcomesRequest
-	(*ListOutcomesResponse)(nil),           // 25: hopgate.v1.ListOutcomesResponse
-	(*FollowOutcomesRequest)(nil),          // 26: hopgate.v1.FollowOutcomesRequest
-	(*FollowOutcomesResponse)(nil),         // 27: hopgate.v1.FollowOutcomesResponse
-	(*FollowSequencesRequest)(nil),         // 28: hopgate.v1.FollowSequencesRequest
-	(*FollowSequencesResponse)(nil),        // 29: hopgate.v1.FollowSequencesResponse
-	(*GetProofRequest)(nil),                // 30: hopgate.v1.GetProofRequest
-	(*GetProofResponse)(nil),               // 31: hopgate.v1.GetProofResponse
-	(*CertifyHistoryRequest)(nil),          // 32: hopgate.v1.CertifyHistoryRequest
-	(*CertifyHistoryResponse)(nil),         // 33: hopgate.v1.CertifyHistoryResponse
-	(*ListRefusalsRequest)(nil),            // 34: hopgate.v1.ListRefusalsRequest
-	(*ListRefusalsResponse)(nil),           // 35: hopgate.v1.ListRefusalsResponse
-	(*QueryRequest)(nil),                   // 36: hopgate.v1.QueryRequest
-	(*QueryResponse)(nil),                  // 37: hopgate.v1.QueryResponse
-	(*FollowQueryRequest)(nil),             // 38: hopgate.v1.FollowQueryRequest
-	(*FollowQueryResponse)(nil),            // 39: hopgate.v1.FollowQueryResponse
-	(*ReadInboxRequest)(nil),               // 40: hopgate.v1.ReadInboxRequest
-	(*ReadInboxResponse)(nil),              // 41: hopgate.v1.ReadInboxResponse
-	(*FollowInboxRequest)(nil),             // 42: hopgate.v1.FollowInboxRequest
-	(*FollowInboxResponse)(nil),            // 43: hopgate.v1.FollowInboxResponse
-	(*GetLogBoundsRequest)(nil),            // 44: hopgate.v1.GetLogBoundsRequest
-	(*GetLogBoundsResponse)(nil),           // 45: hopgate.v1.GetLogBoundsResponse
-	(*FollowLogRequest)(nil),               // 46: hopgate.v1.FollowLogRequest
-	(*FollowLogResponse)(nil),              // 47: hopgate.v1.FollowLogResponse
-	(*GetOverviewRequest)(nil),             // 48: hopgate.v1.GetOverviewRequest
-	(*GetOverviewResponse)(nil),            // 49: hopgate.v1.GetOverviewResponse
-	(*ListChannelsRequest)(nil),            // 50: hopgate.v1.ListChannelsRequest
-	(*ListChannelsResponse)(nil),           // 51: hopgate.v1.ListChannelsResponse
-	(*ArchiveState)(nil),                   // 52: hopgate.v1.ArchiveState
-	(*Restore)(nil),                        // 53: hopgate.v1.Restore
-	(*SequenceRange)(nil),                  // 54: hopgate.v1.SequenceRange
-	(*ListRevisionsRequest)(nil),           // 55: hopgate.v1.ListRevisionsRequest
-	(*ListRevisionsResponse)(nil),          // 56: hopgate.v1.ListRevisionsResponse
-	(*GetReplicaStatusRequest)(nil),        // 57: hopgate.v1.GetReplicaStatusRequest
-	(*GetReplicaStatusResponse)(nil),       // 58: hopgate.v1.GetReplicaStatusResponse
-	nil,                                    // 59: hopgate.v1.GetOverviewResponse.RefusalsEntry
-	(*OperationResult)(nil),                // 60: hopgate.v1.OperationResult
-	(*Error)(nil),                          // 61: hopgate.v1.Error
-	(*SourceStatus)(nil),                   // 62: hopgate.v1.SourceStatus
-	(*timestamppb.Timestamp)(nil),          // 63: google.protobuf.Timestamp
-	(*Header)(nil),                         // 64: hopgate.v1.Header
-	(*Attempt)(nil),                        // 65: hopgate.v1.Attempt
-	(*Hop)(nil),                            // 66: hopgate.v1.Hop
-	(*Refusal)(nil),                        // 67: hopgate.v1.Refusal
-	(*InboxEntry)(nil),                     // 68: hopgate.v1.InboxEntry
-	(*Totals)(nil),                         // 69: hopgate.v1.Totals
-	(*OutboundLink)(nil),                   // 70: hopgate.v1.OutboundLink
-	(*InboundLink)(nil),                    // 71: hopgate.v1.InboundLink
-	(*Stream)(nil),                         // 72: hopgate.v1.Stream
-	(*StalledChannel)(nil),                 // 73: hopgate.v1.StalledChannel
-	(*ClosedChannel)(nil),                  // 74: hopgate.v1.ClosedChannel
-	(*ApplicationState)(nil),               // 75: hopgate.v1.ApplicationState
-	(*DeferredStream)(nil),                 // 76: hopgate.v1.DeferredStream
-	(*AvoidedLink)(nil),                    // 77: hopgate.v1.AvoidedLink
-	(*InboxGroup)(nil),                     // 78: hopgate.v1.InboxGroup
+	(*ListMessagesRequest)(nil),            // 21: hopgate.v1.ListMessagesRequest
+	(*ListedMessage)(nil),                  // 22: hopgate.v1.ListedMessage
+	(*ListGap)(nil),                        // 23: hopgate.v1.ListGap
+	(*ListMessagesResponse)(nil),           // 24: hopgate.v1.ListMessagesResponse
+	(*GetKeyResultRequest)(nil),            // 25: hopgate.v1.GetKeyResultRequest
+	(*GetKeyResultResponse)(nil),           // 26: hopgate.v1.GetKeyResultResponse
+	(*Outcome)(nil),                        // 27: hopgate.v1.Outcome
+	(*ListOutcomesRequest)(nil),            // 28: hopgate.v1.ListOutcomesRequest
+	(*ListOutcomesResponse)(nil),           // 29: hopgate.v1.ListOutcomesResponse
+	(*FollowOutcomesRequest)(nil),          // 30: hopgate.v1.FollowOutcomesRequest
+	(*FollowOutcomesResponse)(nil),         // 31: hopgate.v1.FollowOutcomesResponse
+	(*FollowSequencesRequest)(nil),         // 32: hopgate.v1.FollowSequencesRequest
+	(*FollowSequencesResponse)(nil),        // 33: hopgate.v1.FollowSequencesResponse
+	(*GetProofRequest)(nil),                // 34: hopgate.v1.GetProofRequest
+	(*GetProofResponse)(nil),               // 35: hopgate.v1.GetProofResponse
+	(*CertifyHistoryRequest)(nil),          // 36: hopgate.v1.CertifyHistoryRequest
+	(*CertifyHistoryResponse)(nil),         // 37: hopgate.v1.CertifyHistoryResponse
+	(*ListRefusalsRequest)(nil),            // 38: hopgate.v1.ListRefusalsRequest
+	(*ListRefusalsResponse)(nil),           // 39: hopgate.v1.ListRefusalsResponse
+	(*QueryRequest)(nil),                   // 40: hopgate.v1.QueryRequest
+	(*QueryResponse)(nil),                  // 41: hopgate.v1.QueryResponse
+	(*FollowQueryRequest)(nil),             // 42: hopgate.v1.FollowQueryRequest
+	(*FollowQueryResponse)(nil),            // 43: hopgate.v1.FollowQueryResponse
+	(*ReadInboxRequest)(nil),               // 44: hopgate.v1.ReadInboxRequest
+	(*ReadInboxResponse)(nil),              // 45: hopgate.v1.ReadInboxResponse
+	(*FollowInboxRequest)(nil),             // 46: hopgate.v1.FollowInboxRequest
+	(*FollowInboxResponse)(nil),            // 47: hopgate.v1.FollowInboxResponse
+	(*GetLogBoundsRequest)(nil),            // 48: hopgate.v1.GetLogBoundsRequest
+	(*GetLogBoundsResponse)(nil),           // 49: hopgate.v1.GetLogBoundsResponse
+	(*FollowLogRequest)(nil),               // 50: hopgate.v1.FollowLogRequest
+	(*FollowLogResponse)(nil),              // 51: hopgate.v1.FollowLogResponse
+	(*GetOverviewRequest)(nil),             // 52: hopgate.v1.GetOverviewRequest
+	(*GetOverviewResponse)(nil),            // 53: hopgate.v1.GetOverviewResponse
+	(*ListChannelsRequest)(nil),            // 54: hopgate.v1.ListChannelsRequest
+	(*ListChannelsResponse)(nil),           // 55: hopgate.v1.ListChannelsResponse
+	(*ArchiveState)(nil),                   // 56: hopgate.v1.ArchiveState
+	(*Restore)(nil),                        // 57: hopgate.v1.Restore
+	(*SequenceRange)(nil),                  // 58: hopgate.v1.SequenceRange
+	(*ListRevisionsRequest)(nil),           // 59: hopgate.v1.ListRevisionsRequest
+	(*ListRevisionsResponse)(nil),          // 60: hopgate.v1.ListRevisionsResponse
+	(*GetReplicaStatusRequest)(nil),        // 61: hopgate.v1.GetReplicaStatusRequest
+	(*GetReplicaStatusResponse)(nil),       // 62: hopgate.v1.GetReplicaStatusResponse
+	nil,                                    // 63: hopgate.v1.GetOverviewResponse.RefusalsEntry
+	(*OperationResult)(nil),                // 64: hopgate.v1.OperationResult
+	(*Error)(nil),                          // 65: hopgate.v1.Error
+	(*SourceStatus)(nil),                   // 66: hopgate.v1.SourceStatus
+	(*timestamppb.Timestamp)(nil),          // 67: google.protobuf.Timestamp
+	(*Header)(nil),                         // 68: hopgate.v1.Header
+	(*Attempt)(nil),                        // 69: hopgate.v1.Attempt
+	(*Hop)(nil),                            // 70: hopgate.v1.Hop
+	(*Refusal)(nil),                        // 71: hopgate.v1.Refusal
+	(*InboxEntry)(nil),                     // 72: hopgate.v1.InboxEntry
+	(*Totals)(nil),                         // 73: hopgate.v1.Totals
+	(*OutboundLink)(nil),                   // 74: hopgate.v1.OutboundLink
+	(*InboundLink)(nil),                    // 75: hopgate.v1.InboundLink
+	(*Stream)(nil),                         // 76: hopgate.v1.Stream
+	(*StalledChannel)(nil),                 // 77: hopgate.v1.StalledChannel
+	(*ClosedChannel)(nil),                  // 78: hopgate.v1.ClosedChannel
+	(*ApplicationState)(nil),               // 79: hopgate.v1.ApplicationState
+	(*DeferredStream)(nil),                 // 80: hopgate.v1.DeferredStream
+	(*AvoidedLink)(nil),                    // 81: hopgate.v1.AvoidedLink
+	(*InboxGroup)(nil),                     // 82: hopgate.v1.InboxGroup
 }
 var file_hopgate_v1_ledger_proto_depIdxs = []int32{
-	60, // 0: hopgate.v1.SubmitResponse.results:type_name -> hopgate.v1.OperationResult
-	61, // 1: hopgate.v1.SubmitStreamResponse.error:type_name -> hopgate.v1.Error
-	62, // 2: hopgate.v1.GetSourceStatusResponse.status:type_name -> hopgate.v1.SourceStatus
+	64, // 0: hopgate.v1.SubmitResponse.results:type_name -> hopgate.v1.OperationResult
+	65, // 1: hopgate.v1.SubmitStreamResponse.error:type_name -> hopgate.v1.Error
+	66, // 2: hopgate.v1.GetSourceStatusResponse.status:type_name -> hopgate.v1.SourceStatus
 	8,  // 3: hopgate.v1.GetSettlementsResponse.settlements:type_name -> hopgate.v1.Settlement
-	63, // 4: hopgate.v1.GetDestinationStatusResponse.time:type_name -> google.protobuf.Timestamp
-	64, // 5: hopgate.v1.GetDestinationStatusResponse.header:type_name -> hopgate.v1.Header
-	65, // 6: hopgate.v1.GetDestinationStatusResponse.attempt:type_name -> hopgate.v1.Attempt
-	66, // 7: hopgate.v1.GetDestinationStatusResponse.hops:type_name -> hopgate.v1.Hop
+	67, // 4: hopgate.v1.GetDestinationStatusResponse.time:type_name -> google.protobuf.Timestamp
+	68, // 5: hopgate.v1.GetDestinationStatusResponse.header:type_name -> hopgate.v1.Header
+	69, // 6: hopgate.v1.GetDestinationStatusResponse.attempt:type_name -> hopgate.v1.Attempt
+	70, // 7: hopgate.v1.GetDestinationStatusResponse.hops:type_name -> hopgate.v1.Hop
 	10, // 8: hopgate.v1.GetDestinationStatusesRequest.requests:type_name -> hopgate.v1.GetDestinationStatusRequest
 	11, // 9: hopgate.v1.GetDestinationStatusesResponse.statuses:type_name -> hopgate.v1.GetDestinationStatusResponse
-	63, // 10: hopgate.v1.FindArrivalResponse.time:type_name -> google.protobuf.Timestamp
-	63, // 11: hopgate.v1.FindArrivalResponse.window_end:type_name -> google.protobuf.Timestamp
-	67, // 12: hopgate.v1.FindArrivalResponse.refusals:type_name -> hopgate.v1.Refusal
-	63, // 13: hopgate.v1.Arrival.time:type_name -> google.protobuf.Timestamp
+	67, // 10: hopgate.v1.FindArrivalResponse.time:type_name -> google.protobuf.Timestamp
+	67, // 11: hopgate.v1.FindArrivalResponse.window_end:type_name -> google.protobuf.Timestamp
+	71, // 12: hopgate.v1.FindArrivalResponse.refusals:type_name -> hopgate.v1.Refusal
+	67, // 13: hopgate.v1.Arrival.time:type_name -> google.protobuf.Timestamp
 	17, // 14: hopgate.v1.ListArrivalsResponse.arrivals:type_name -> hopgate.v1.Arrival
-	63, // 15: hopgate.v1.ListArrivalsResponse.window_end:type_name -> google.protobuf.Timestamp
-	62, // 16: hopgate.v1.ListUnsettledResponse.messages:type_name -> hopgate.v1.SourceStatus
-	60, // 17: hopgate.v1.GetKeyResultResponse.results:type_name -> hopgate.v1.OperationResult
-	63, // 18: hopgate.v1.Outcome.time:type_name -> google.protobuf.Timestamp
-	23, // 19: hopgate.v1.ListOutcomesResponse.outcomes:type_name -> hopgate.v1.Outcome
-	23, // 20: hopgate.v1.FollowOutcomesResponse.outcomes:type_name -> hopgate.v1.Outcome
-	67, // 21: hopgate.v1.ListRefusalsResponse.refusals:type_name -> hopgate.v1.Refusal
-	68, // 22: hopgate.v1.ReadInboxResponse.entries:type_name -> hopgate.v1.InboxEntry
-	68, // 23: hopgate.v1.FollowInboxResponse.entries:type_name -> hopgate.v1.InboxEntry
-	0,  // 24: hopgate.v1.GetLogBoundsRequest.log:type_name -> hopgate.v1.Log
-	0,  // 25: hopgate.v1.FollowLogRequest.log:type_name -> hopgate.v1.Log
-	63, // 26: hopgate.v1.GetOverviewResponse.time:type_name -> google.protobuf.Timestamp
-	69, // 27: hopgate.v1.GetOverviewResponse.totals:type_name -> hopgate.v1.Totals
-	59, // 28: hopgate.v1.GetOverviewResponse.refusals:type_name -> hopgate.v1.GetOverviewResponse.RefusalsEntry
-	70, // 29: hopgate.v1.GetOverviewResponse.outbound:type_name -> hopgate.v1.OutboundLink
-	71, // 30: hopgate.v1.GetOverviewResponse.inbound:type_name -> hopgate.v1.InboundLink
-	72, // 31: hopgate.v1.GetOverviewResponse.streams:type_name -> hopgate.v1.Stream
-	73, // 32: hopgate.v1.GetOverviewResponse.stalled_channels:type_name -> hopgate.v1.StalledChannel
-	74, // 33: hopgate.v1.GetOverviewResponse.closed_channels:type_name -> hopgate.v1.ClosedChannel
-	75, // 34: hopgate.v1.GetOverviewResponse.applications:type_name -> hopgate.v1.ApplicationState
-	76, // 35: hopgate.v1.GetOverviewResponse.deferred_streams:type_name -> hopgate.v1.DeferredStream
-	61, // 36: hopgate.v1.GetOverviewResponse.rollback:type_name -> hopgate.v1.Error
-	53, // 37: hopgate.v1.GetOverviewResponse.restore:type_name -> hopgate.v1.Restore
-	52, // 38: hopgate.v1.GetOverviewResponse.archive:type_name -> hopgate.v1.ArchiveState
-	77, // 39: hopgate.v1.GetOverviewResponse.avoided_links:type_name -> hopgate.v1.AvoidedLink
-	78, // 40: hopgate.v1.GetOverviewResponse.inbox_groups:type_name -> hopgate.v1.InboxGroup
-	73, // 41: hopgate.v1.ListChannelsResponse.stalled_channels:type_name -> hopgate.v1.StalledChannel
-	74, // 42: hopgate.v1.ListChannelsResponse.closed_channels:type_name -> hopgate.v1.ClosedChannel
-	63, // 43: hopgate.v1.ArchiveState.oldest_time:type_name -> google.protobuf.Timestamp
-	63, // 44: hopgate.v1.Restore.time:type_name -> google.protobuf.Timestamp
-	54, // 45: hopgate.v1.Restore.unknown_ranges:type_name -> hopgate.v1.SequenceRange
-	1,  // 46: hopgate.v1.LedgerService.Submit:input_type -> hopgate.v1.SubmitRequest
-	3,  // 47: hopgate.v1.LedgerService.SubmitStream:input_type -> hopgate.v1.SubmitStreamRequest
-	5,  // 48: hopgate.v1.LedgerService.GetSourceStatus:input_type -> hopgate.v1.GetSourceStatusRequest
-	7,  // 49: hopgate.v1.LedgerService.GetSettlements:input_type -> hopgate.v1.GetSettlementsRequest
-	10, // 50: hopgate.v1.LedgerService.GetDestinationStatus:input_type -> hopgate.v1.GetDestinationStatusRequest
-	12, // 51: hopgate.v1.LedgerService.GetDestinationStatuses:input_type -> hopgate.v1.GetDestinationStatusesRequest
-	14, // 52: hopgate.v1.LedgerService.FindArrival:input_type -> hopgate.v1.FindArrivalRequest
-	16, // 53: hopgate.v1.LedgerService.ListArrivals:input_type -> hopgate.v1.ListArrivalsRequest
-	19, // 54: hopgate.v1.LedgerService.ListUnsettled:input_type -> hopgate.v1.ListUnsettledRequest
-	21, // 55: hopgate.v1.LedgerService.GetKeyResult:input_type -> hopgate.v1.GetKeyResultRequest
-	24, // 56: hopgate.v1.LedgerService.ListOutcomes:input_type -> hopgate.v1.ListOutcomesRequest
-	26, // 57: hopgate.v1.LedgerService.FollowOutcomes:input_type -> hopgate.v1.FollowOutcomesRequest
-	28, // 58: hopgate.v1.LedgerService.FollowSequences:input_type -> hopgate.v1.FollowSequencesRequest
-	30, // 59: hopgate.v1.LedgerService.GetProof:input_type -> hopgate.v1.GetProofRequest
-	32, // 60: hopgate.v1.LedgerService.CertifyHistory:input_type -> hopgate.v1.CertifyHistoryRequest
-	34, // 61: hopgate.v1.LedgerService.ListRefusals:input_type -> hopgate.v1.ListRefusalsRequest
-	36, // 62: hopgate.v1.LedgerService.Query:input_type -> hopgate.v1.QueryRequest
-	38, // 63: hopgate.v1.LedgerService.FollowQuery:input_type -> hopgate.v1.FollowQueryRequest
-	40, // 64: hopgate.v1.LedgerService.ReadInbox:input_type -> hopgate.v1.ReadInboxRequest
-	42, // 65: hopgate.v1.LedgerService.FollowInbox:input_type -> hopgate.v1.FollowInboxRequest
-	44, // 66: hopgate.v1.LedgerService.GetLogBounds:input_type -> hopgate.v1.GetLogBoundsRequest
-	46, // 67: hopgate.v1.LedgerService.FollowLog:input_type -> hopgate.v1.FollowLogRequest
-	48, // 68: hopgate.v1.LedgerService.GetOverview:input_type -> hopgate.v1.GetOverviewRequest
-	50, // 69: hopgate.v1.LedgerService.ListChannels:input_type -> hopgate.v1.ListChannelsRequest
-	55, // 70: hopgate.v1.LedgerService.ListRevisions:input_type -> hopgate.v1.ListRevisionsRequest
-	57, // 71: hopgate.v1.LedgerService.GetReplicaStatus:input_type -> hopgate.v1.GetReplicaStatusRequest
-	2,  // 72: hopgate.v1.LedgerService.Submit:output_type -> hopgate.v1.SubmitResponse
-	4,  // 73: hopgate.v1.LedgerService.SubmitStream:output_type -> hopgate.v1.SubmitStreamResponse
-	6,  // 74: hopgate.v1.LedgerService.GetSourceStatus:output_type -> hopgate.v1.GetSourceStatusResponse
-	9,  // 75: hopgate.v1.LedgerService.GetSettlements:output_type -> hopgate.v1.GetSettlementsResponse
-	11, // 76: hopgate.v1.LedgerService.GetDestinationStatus:output_type -> hopgate.v1.GetDestinationStatusResponse
-	13, // 77: hopgate.v1.LedgerService.GetDestinationStatuses:output_type -> hopgate.v1.GetDestinationStatusesResponse
-	15, // 78: hopgate.v1.LedgerService.FindArrival:output_type -> hopgate.v1.FindArrivalResponse
-	18, // 79: hopgate.v1.LedgerService.ListArrivals:output_type -> hopgate.v1.ListArrivalsResponse
-	20, // 80: hopgate.v1.LedgerService.ListUnsettled:output_type -> hopgate.v1.ListUnsettledResponse
-	22, // 81: hopgate.v1.LedgerService.GetKeyResult:output_type -> hopgate.v1.GetKeyResultResponse
-	25, // 82: hopgate.v1.LedgerService.ListOutcomes:output_type -> hopgate.v1.ListOutcomesResponse
-	27, // 83: hopgate.v1.LedgerService.FollowOutcomes:output_type -> hopgate.v1.FollowOutcomesResponse
-	29, // 84: hopgate.v1.LedgerService.FollowSequences:output_type -> hopgate.v1.FollowSequencesResponse
-	31, // 85: hopgate.v1.LedgerService.GetProof:output_type -> hopgate.v1.GetProofResponse
-	33, // 86: hopgate.v1.LedgerService.CertifyHistory:output_type -> hopgate.v1.CertifyHistoryResponse
-	35, // 87: hopgate.v1.LedgerService.ListRefusals:output_type -> hopgate.v1.ListRefusalsResponse
-	37, // 88: hopgate.v1.LedgerService.Query:output_type -> hopgate.v1.QueryResponse
-	39, // 89: hopgate.v1.LedgerService.FollowQuery:output_type -> hopgate.v1.FollowQueryResponse
-	41, // 90: hopgate.v1.LedgerService.ReadInbox:output_type -> hopgate.v1.ReadInboxResponse
-	43, // 91: hopgate.v1.LedgerService.FollowInbox:output_type -> hopgate.v1.FollowInboxResponse
-	45, // 92: hopgate.v1.LedgerService.GetLogBounds:output_type -> hopgate.v1.GetLogBoundsResponse
-	47, // 93: hopgate.v1.LedgerService.FollowLog:output_type -> hopgate.v1.FollowLogResponse
-	49, // 94: hopgate.v1.LedgerService.GetOverview:output_type -> hopgate.v1.GetOverviewResponse
-	51, // 95: hopgate.v1.LedgerService.ListChannels:output_type -> hopgate.v1.ListChannelsResponse
-	56, // 96: hopgate.v1.LedgerService.ListRevisions:output_type -> hopgate.v1.ListRevisionsResponse
-	58, // 97: hopgate.v1.LedgerService.GetReplicaStatus:output_type -> hopgate.v1.GetReplicaStatusResponse
-	72, // [72:98] is the sub-list for method output_type
-	46, // [46:72] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	67, // 15: hopgate.v1.ListArrivalsResponse.window_end:type_name -> google.protobuf.Timestamp
+	66, // 16: hopgate.v1.ListUnsettledResponse.messages:type_name -> hopgate.v1.SourceStatus
+	67, // 17: hopgate.v1.ListMessagesRequest.since:type_name -> google.protobuf.Timestamp
+	67, // 18: hopgate.v1.ListMessagesRequest.until:type_name -> google.protobuf.Timestamp
+	67, // 19: hopgate.v1.ListedMessage.time:type_name -> google.protobuf.Timestamp
+	67, // 20: hopgate.v1.ListGap.end:type_name -> google.protobuf.Timestamp
+	22, // 21: hopgate.v1.ListMessagesResponse.messages:type_name -> hopgate.v1.ListedMessage
+	23, // 22: hopgate.v1.ListMessagesResponse.gaps:type_name -> hopgate.v1.ListGap
+	64, // 23: hopgate.v1.GetKeyResultResponse.results:type_name -> hopgate.v1.OperationResult
+	67, // 24: hopgate.v1.Outcome.time:type_name -> google.protobuf.Timestamp
+	27, // 25: hopgate.v1.ListOutcomesResponse.outcomes:type_name -> hopgate.v1.Outcome
+	27, // 26: hopgate.v1.FollowOutcomesResponse.outcomes:type_name -> hopgate.v1.Outcome
+	71, // 27: hopgate.v1.ListRefusalsResponse.refusals:type_name -> hopgate.v1.Refusal
+	72, // 28: hopgate.v1.ReadInboxResponse.entries:type_name -> hopgate.v1.InboxEntry
+	72, // 29: hopgate.v1.FollowInboxResponse.entries:type_name -> hopgate.v1.InboxEntry
+	0,  // 30: hopgate.v1.GetLogBoundsRequest.log:type_name -> hopgate.v1.Log
+	0,  // 31: hopgate.v1.FollowLogRequest.log:type_name -> hopgate.v1.Log
+	67, // 32: hopgate.v1.GetOverviewResponse.time:type_name -> google.protobuf.Timestamp
+	73, // 33: hopgate.v1.GetOverviewResponse.totals:type_name -> hopgate.v1.Totals
+	63, // 34: hopgate.v1.GetOverviewResponse.refusals:type_name -> hopgate.v1.GetOverviewResponse.RefusalsEntry
+	74, // 35: hopgate.v1.GetOverviewResponse.outbound:type_name -> hopgate.v1.OutboundLink
+	75, // 36: hopgate.v1.GetOverviewResponse.inbound:type_name -> hopgate.v1.InboundLink
+	76, // 37: hopgate.v1.GetOverviewResponse.streams:type_name -> hopgate.v1.Stream
+	77, // 38: hopgate.v1.GetOverviewResponse.stalled_channels:type_name -> hopgate.v1.StalledChannel
+	78, // 39: hopgate.v1.GetOverviewResponse.closed_channels:type_name -> hopgate.v1.ClosedChannel
+	79, // 40: hopgate.v1.GetOverviewResponse.applications:type_name -> hopgate.v1.ApplicationState
+	80, // 41: hopgate.v1.GetOverviewResponse.deferred_streams:type_name -> hopgate.v1.DeferredStream
+	65, // 42: hopgate.v1.GetOverviewResponse.rollback:type_name -> hopgate.v1.Error
+	57, // 43: hopgate.v1.GetOverviewResponse.restore:type_name -> hopgate.v1.Restore
+	56, // 44: hopgate.v1.GetOverviewResponse.archive:type_name -> hopgate.v1.ArchiveState
+	81, // 45: hopgate.v1.GetOverviewResponse.avoided_links:type_name -> hopgate.v1.AvoidedLink
+	82, // 46: hopgate.v1.GetOverviewResponse.inbox_groups:type_name -> hopgate.v1.InboxGroup
+	77, // 47: hopgate.v1.ListChannelsResponse.stalled_channels:type_name -> hopgate.v1.StalledChannel
+	78, // 48: hopgate.v1.ListChannelsResponse.closed_channels:type_name -> hopgate.v1.ClosedChannel
+	67, // 49: hopgate.v1.ArchiveState.oldest_time:type_name -> google.protobuf.Timestamp
+	67, // 50: hopgate.v1.Restore.time:type_name -> google.protobuf.Timestamp
+	58, // 51: hopgate.v1.Restore.unknown_ranges:type_name -> hopgate.v1.SequenceRange
+	1,  // 52: hopgate.v1.LedgerService.Submit:input_type -> hopgate.v1.SubmitRequest
+	3,  // 53: hopgate.v1.LedgerService.SubmitStream:input_type -> hopgate.v1.SubmitStreamRequest
+	5,  // 54: hopgate.v1.LedgerService.GetSourceStatus:input_type -> hopgate.v1.GetSourceStatusRequest
+	7,  // 55: hopgate.v1.LedgerService.GetSettlements:input_type -> hopgate.v1.GetSettlementsRequest
+	10, // 56: hopgate.v1.LedgerService.GetDestinationStatus:input_type -> hopgate.v1.GetDestinationStatusRequest
+	12, // 57: hopgate.v1.LedgerService.GetDestinationStatuses:input_type -> hopgate.v1.GetDestinationStatusesRequest
+	14, // 58: hopgate.v1.LedgerService.FindArrival:input_type -> hopgate.v1.FindArrivalRequest
+	16, // 59: hopgate.v1.LedgerService.ListArrivals:input_type -> hopgate.v1.ListArrivalsRequest
+	19, // 60: hopgate.v1.LedgerService.ListUnsettled:input_type -> hopgate.v1.ListUnsettledRequest
+	21, // 61: hopgate.v1.LedgerService.ListMessages:input_type -> hopgate.v1.ListMessagesRequest
+	25, // 62: hopgate.v1.LedgerService.GetKeyResult:input_type -> hopgate.v1.GetKeyResultRequest
+	28, // 63: hopgate.v1.LedgerService.ListOutcomes:input_type -> hopgate.v1.ListOutcomesRequest
+	30, // 64: hopgate.v1.LedgerService.FollowOutcomes:input_type -> hopgate.v1.FollowOutcomesRequest
+	32, // 65: hopgate.v1.LedgerService.FollowSequences:input_type -> hopgate.v1.FollowSequencesRequest
+	34, // 66: hopgate.v1.LedgerService.GetProof:input_type -> hopgate.v1.GetProofRequest
+	36, // 67: hopgate.v1.LedgerService.CertifyHistory:input_type -> hopgate.v1.CertifyHistoryRequest
+	38, // 68: hopgate.v1.LedgerService.ListRefusals:input_type -> hopgate.v1.ListRefusalsRequest
+	40, // 69: hopgate.v1.LedgerService.Query:input_type -> hopgate.v1.QueryRequest
+	42, // 70: hopgate.v1.LedgerService.FollowQuery:input_type -> hopgate.v1.FollowQueryRequest
+	44, // 71: hopgate.v1.LedgerService.ReadInbox:input_type -> hopgate.v1.ReadInboxRequest
+	46, // 72: hopgate.v1.LedgerService.FollowInbox:input_type -> hopgate.v1.FollowInboxRequest
+	48, // 73: hopgate.v1.LedgerService.GetLogBounds:input_type -> hopgate.v1.GetLogBoundsRequest
+	50, // 74: hopgate.v1.LedgerService.FollowLog:input_type -> hopgate.v1.FollowLogRequest
+	52, // 75: hopgate.v1.LedgerService.GetOverview:input_type -> hopgate.v1.GetOverviewRequest
+	54, // 76: hopgate.v1.LedgerService.ListChannels:input_type -> hopgate.v1.ListChannelsRequest
+	59, // 77: hopgate.v1.LedgerService.ListRevisions:input_type -> hopgate.v1.ListRevisionsRequest
+	61, // 78: hopgate.v1.LedgerService.GetReplicaStatus:input_type -> hopgate.v1.GetReplicaStatusRequest
+	2,  // 79: hopgate.v1.LedgerService.Submit:output_type -> hopgate.v1.SubmitResponse
+	4,  // 80: hopgate.v1.LedgerService.SubmitStream:output_type -> hopgate.v1.SubmitStreamResponse
+	6,  // 81: hopgate.v1.LedgerService.GetSourceStatus:output_type -> hopgate.v1.GetSourceStatusResponse
+	9,  // 82: hopgate.v1.LedgerService.GetSettlements:output_type -> hopgate.v1.GetSettlementsResponse
+	11, // 83: hopgate.v1.LedgerService.GetDestinationStatus:output_type -> hopgate.v1.GetDestinationStatusResponse
+	13, // 84: hopgate.v1.LedgerService.GetDestinationStatuses:output_type -> hopgate.v1.GetDestinationStatusesResponse
+	15, // 85: hopgate.v1.LedgerService.FindArrival:output_type -> hopgate.v1.FindArrivalResponse
+	18, // 86: hopgate.v1.LedgerService.ListArrivals:output_type -> hopgate.v1.ListArrivalsResponse
+	20, // 87: hopgate.v1.LedgerService.ListUnsettled:output_type -> hopgate.v1.ListUnsettledResponse
+	24, // 88: hopgate.v1.LedgerService.ListMessages:output_type -> hopgate.v1.ListMessagesResponse
+	26, // 89: hopgate.v1.LedgerService.GetKeyResult:output_type -> hopgate.v1.GetKeyResultResponse
+	29, // 90: hopgate.v1.LedgerService.ListOutcomes:output_type -> hopgate.v1.ListOutcomesResponse
+	31, // 91: hopgate.v1.LedgerService.FollowOutcomes:output_type -> hopgate.v1.FollowOutcomesResponse
+	33, // 92: hopgate.v1.LedgerService.FollowSequences:output_type -> hopgate.v1.FollowSequencesResponse
+	35, // 93: hopgate.v1.LedgerService.GetProof:output_type -> hopgate.v1.GetProofResponse
+	37, // 94: hopgate.v1.LedgerService.CertifyHistory:output_type -> hopgate.v1.CertifyHistoryResponse
+	39, // 95: hopgate.v1.LedgerService.ListRefusals:output_type -> hopgate.v1.ListRefusalsResponse
+	41, // 96: hopgate.v1.LedgerService.Query:output_type -> hopgate.v1.QueryResponse
+	43, // 97: hopgate.v1.LedgerService.FollowQuery:output_type -> hopgate.v1.FollowQueryResponse
+	45, // 98: hopgate.v1.LedgerService.ReadInbox:output_type -> hopgate.v1.ReadInboxResponse
+	47, // 99: hopgate.v1.LedgerService.FollowInbox:output_type -> hopgate.v1.FollowInboxResponse
+	49, // 100: hopgate.v1.LedgerService.GetLogBounds:output_type -> hopgate.v1.GetLogBoundsResponse
+	51, // 101: hopgate.v1.LedgerService.FollowLog:output_type -> hopgate.v1.FollowLogResponse
+	53, // 102: hopgate.v1.LedgerService.GetOverview:output_type -> hopgate.v1.GetOverviewResponse
+	55, // 103: hopgate.v1.LedgerService.ListChannels:output_type -> hopgate.v1.ListChannelsResponse
+	60, // 104: hopgate.v1.LedgerService.ListRevisions:output_type -> hopgate.v1.ListRevisionsResponse
+	62, // 105: hopgate.v1.LedgerService.GetReplicaStatus:output_type -> hopgate.v1.GetReplicaStatusResponse
+	79, // [79:106] is the sub-list for method output_type
+	52, // [52:79] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_hopgate_v1_ledger_proto_init() }
@@ -4201,14 +4595,14 @@ func file_hopgate_v1_ledger_proto_init() {
 		return
 	}
 	file_hopgate_v1_types_proto_init()
-	file_hopgate_v1_ledger_proto_msgTypes[38].OneofWrappers = []any{}
+	file_hopgate_v1_ledger_proto_msgTypes[42].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hopgate_v1_ledger_proto_rawDesc), len(file_hopgate_v1_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   59,
+			NumMessages:   63,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

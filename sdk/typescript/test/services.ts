@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { join } from "node:path";
 import { after, test } from "node:test";
-import { Client, HopgateError, type GroupEntry, type Message, type SettledOutcome } from "../src/index.js";
+import { Client, HopgateError, type GroupEntry, type Message, type MessageFilter, type SettledOutcome } from "../src/index.js";
 import { copyData, directory, restoreLedger, runCommand } from "./commands.js";
 
 const OPTIONS = { timeout: 120_000 };
@@ -56,6 +56,34 @@ test("outcomes resume behind any cursor", OPTIONS, async () => {
   );
   assert.deepEqual(await readOutcomes(outcomes[49]?.cursor, messages.length - 50), outcomes.slice(50));
   await assert.rejects(readOutcomes("17", 1), { code: "invalid_argument" });
+});
+
+test("a list has the matching messages, newest first, in pages", OPTIONS, async () => {
+  const listPages = async (filter: MessageFilter) => {
+    const pages = [];
+    for await (const page of client.listMessages("A", filter)) pages.push(page);
+    return pages;
+  };
+  const pages = await listPages({ sender: "alice", verdicts: ["executed"], since: new Date(1), pageLength: 128 });
+  assert.deepEqual(
+    pages.map((page) => [page.messages.length, page.gaps]),
+    [
+      [128, []],
+      [128, []],
+      [44, []],
+    ],
+  );
+  const listed = pages.flatMap((page) => page.messages);
+  assert.deepEqual(
+    listed.map(({ id, state }) => `${id} ${state}`),
+    expectedIds.map((id) => `${id} executed`).reverse(),
+  );
+  for (const filter of [{ verdicts: ["failed" as const] }, { sender: "admin" }, { until: listed.at(-1)?.time }]) {
+    assert.deepEqual(await listPages(filter), [{ messages: [], nextPageToken: "", gaps: [] }]);
+  }
+  for (const filter of [{ since: "1h" }, { verdicts: ["lost"] }, { verdict: "failed" }, { pageLength: 0 }, { pageToken: "x" }]) {
+    await assert.rejects(listPages(filter as never), { code: "invalid_argument" });
+  }
 });
 
 test("a generated key is the same in a message and in the options", OPTIONS, async () => {

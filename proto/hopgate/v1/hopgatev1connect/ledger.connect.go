@@ -59,6 +59,9 @@ const (
 	// LedgerServiceListUnsettledProcedure is the fully-qualified name of the LedgerService's
 	// ListUnsettled RPC.
 	LedgerServiceListUnsettledProcedure = "/hopgate.v1.LedgerService/ListUnsettled"
+	// LedgerServiceListMessagesProcedure is the fully-qualified name of the LedgerService's
+	// ListMessages RPC.
+	LedgerServiceListMessagesProcedure = "/hopgate.v1.LedgerService/ListMessages"
 	// LedgerServiceGetKeyResultProcedure is the fully-qualified name of the LedgerService's
 	// GetKeyResult RPC.
 	LedgerServiceGetKeyResultProcedure = "/hopgate.v1.LedgerService/GetKeyResult"
@@ -130,6 +133,8 @@ type LedgerServiceClient interface {
 	ListArrivals(context.Context, *connect.Request[v1.ListArrivalsRequest]) (*connect.Response[v1.ListArrivalsResponse], error)
 	// ListUnsettled lists the ledger's unsettled messages, oldest first.
 	ListUnsettled(context.Context, *connect.Request[v1.ListUnsettledRequest]) (*connect.Response[v1.ListUnsettledResponse], error)
+	// Lists the ledger's own messages: the unsettled ones, oldest first, and then the settled ones, newest first.
+	ListMessages(context.Context, *connect.Request[v1.ListMessagesRequest]) (*connect.Response[v1.ListMessagesResponse], error)
 	// GetKeyResult returns the stored results of the write with an idempotency key. It writes nothing.
 	GetKeyResult(context.Context, *connect.Request[v1.GetKeyResultRequest]) (*connect.Response[v1.GetKeyResultResponse], error)
 	// ListOutcomes returns a page of the outcomes that the ledger has settled as a source. It needs rules version 4.
@@ -230,6 +235,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+LedgerServiceListUnsettledProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("ListUnsettled")),
+			connect.WithClientOptions(opts...),
+		),
+		listMessages: connect.NewClient[v1.ListMessagesRequest, v1.ListMessagesResponse](
+			httpClient,
+			baseURL+LedgerServiceListMessagesProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("ListMessages")),
 			connect.WithClientOptions(opts...),
 		),
 		getKeyResult: connect.NewClient[v1.GetKeyResultRequest, v1.GetKeyResultResponse](
@@ -348,6 +359,7 @@ type ledgerServiceClient struct {
 	findArrival            *connect.Client[v1.FindArrivalRequest, v1.FindArrivalResponse]
 	listArrivals           *connect.Client[v1.ListArrivalsRequest, v1.ListArrivalsResponse]
 	listUnsettled          *connect.Client[v1.ListUnsettledRequest, v1.ListUnsettledResponse]
+	listMessages           *connect.Client[v1.ListMessagesRequest, v1.ListMessagesResponse]
 	getKeyResult           *connect.Client[v1.GetKeyResultRequest, v1.GetKeyResultResponse]
 	listOutcomes           *connect.Client[v1.ListOutcomesRequest, v1.ListOutcomesResponse]
 	followOutcomes         *connect.Client[v1.FollowOutcomesRequest, v1.FollowOutcomesResponse]
@@ -410,6 +422,11 @@ func (c *ledgerServiceClient) ListArrivals(ctx context.Context, req *connect.Req
 // ListUnsettled calls hopgate.v1.LedgerService.ListUnsettled.
 func (c *ledgerServiceClient) ListUnsettled(ctx context.Context, req *connect.Request[v1.ListUnsettledRequest]) (*connect.Response[v1.ListUnsettledResponse], error) {
 	return c.listUnsettled.CallUnary(ctx, req)
+}
+
+// ListMessages calls hopgate.v1.LedgerService.ListMessages.
+func (c *ledgerServiceClient) ListMessages(ctx context.Context, req *connect.Request[v1.ListMessagesRequest]) (*connect.Response[v1.ListMessagesResponse], error) {
+	return c.listMessages.CallUnary(ctx, req)
 }
 
 // GetKeyResult calls hopgate.v1.LedgerService.GetKeyResult.
@@ -519,6 +536,8 @@ type LedgerServiceHandler interface {
 	ListArrivals(context.Context, *connect.Request[v1.ListArrivalsRequest]) (*connect.Response[v1.ListArrivalsResponse], error)
 	// ListUnsettled lists the ledger's unsettled messages, oldest first.
 	ListUnsettled(context.Context, *connect.Request[v1.ListUnsettledRequest]) (*connect.Response[v1.ListUnsettledResponse], error)
+	// Lists the ledger's own messages: the unsettled ones, oldest first, and then the settled ones, newest first.
+	ListMessages(context.Context, *connect.Request[v1.ListMessagesRequest]) (*connect.Response[v1.ListMessagesResponse], error)
 	// GetKeyResult returns the stored results of the write with an idempotency key. It writes nothing.
 	GetKeyResult(context.Context, *connect.Request[v1.GetKeyResultRequest]) (*connect.Response[v1.GetKeyResultResponse], error)
 	// ListOutcomes returns a page of the outcomes that the ledger has settled as a source. It needs rules version 4.
@@ -615,6 +634,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		LedgerServiceListUnsettledProcedure,
 		svc.ListUnsettled,
 		connect.WithSchema(ledgerServiceMethods.ByName("ListUnsettled")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceListMessagesHandler := connect.NewUnaryHandler(
+		LedgerServiceListMessagesProcedure,
+		svc.ListMessages,
+		connect.WithSchema(ledgerServiceMethods.ByName("ListMessages")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceGetKeyResultHandler := connect.NewUnaryHandler(
@@ -739,6 +764,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceListArrivalsHandler.ServeHTTP(w, r)
 		case LedgerServiceListUnsettledProcedure:
 			ledgerServiceListUnsettledHandler.ServeHTTP(w, r)
+		case LedgerServiceListMessagesProcedure:
+			ledgerServiceListMessagesHandler.ServeHTTP(w, r)
 		case LedgerServiceGetKeyResultProcedure:
 			ledgerServiceGetKeyResultHandler.ServeHTTP(w, r)
 		case LedgerServiceListOutcomesProcedure:
@@ -816,6 +843,10 @@ func (UnimplementedLedgerServiceHandler) ListArrivals(context.Context, *connect.
 
 func (UnimplementedLedgerServiceHandler) ListUnsettled(context.Context, *connect.Request[v1.ListUnsettledRequest]) (*connect.Response[v1.ListUnsettledResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("hopgate.v1.LedgerService.ListUnsettled is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) ListMessages(context.Context, *connect.Request[v1.ListMessagesRequest]) (*connect.Response[v1.ListMessagesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("hopgate.v1.LedgerService.ListMessages is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) GetKeyResult(context.Context, *connect.Request[v1.GetKeyResultRequest]) (*connect.Response[v1.GetKeyResultResponse], error) {

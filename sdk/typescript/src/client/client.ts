@@ -15,6 +15,7 @@ import { isRetryable, type PollResult, ReplicaSet, type Timeouts, UnknownFateErr
 import { generateKey } from "./generated-key.js";
 import { checkKeys, checkTexts, convertCursor, convertToBytes, copyInput } from "./input.js";
 import { LedgerClocks } from "./ledger-time.js";
+import { buildListRequest, convertMessagePage, type MessagePage, type MessageFilter } from "./message-list.js";
 import { ChannelGapError } from "./ordering.js";
 import { explainPending, explainUnknownOutcome } from "./pending.js";
 import { createResubmission, PRODUCER_RETENTION_MS, type Submission } from "./resend.js";
@@ -670,6 +671,19 @@ export class Client {
       if ((response.cursor ?? "") === after) continue;
       after = response.cursor ?? "";
       yield convertOutcomePage(response);
+    }
+  }
+
+  /**
+   * Yields the matching messages of `source` in pages: the unsettled ones, oldest first, and then the settled ones, newest first. A message that
+   * settles meanwhile can appear in both parts. The list is complete if its last page has no `gaps`.
+   */
+  async *listMessages(source: string, query: MessageFilter = {}): AsyncGenerator<MessagePage, void> {
+    for (let request = buildListRequest(query); ;) {
+      const page = convertMessagePage(await this.#read(source, "ListMessages", request));
+      yield page;
+      if (page.nextPageToken === "") return;
+      request = { ...request, pageToken: page.nextPageToken };
     }
   }
 

@@ -1,4 +1,5 @@
 // The API's responses in protobuf's JSON mapping, which omits zero values, and the results made of them.
+import type { RawMessagePage } from "./message-list.js";
 import { HopgateError } from "../verifier/errors.js";
 import { getVerdictStatus, type Verdict } from "../verifier/values.js";
 
@@ -53,7 +54,7 @@ interface RawSourceStatus {
   noPath?: string;
 }
 
-interface RawOutcomePage {
+export interface RawOutcomePage {
   outcomes?: (Partial<Pick<SettledOutcome, "sender" | "caller" | "channel" | "resolved">> &
     Pick<SettledOutcome, "cursor" | "id" | "verdict"> & { result?: string; time: string })[];
   cursor?: string;
@@ -85,6 +86,7 @@ export interface Responses {
   GetSettlements: { settlements?: Pick<RawSourceStatus, "digest" | "verdict" | "resolved">[] };
   GetKeyResult: { results?: RawOperationResult[] };
   FollowOutcomes: RawOutcomePage;
+  ListMessages: RawMessagePage;
   FollowSequences: { watermark?: string; ranges?: string[]; next?: string };
   GetOverview: { restore?: { unreconciledOwners?: string[] }; inboxGroups?: RawInboxGroup[] };
   GetProof: { proof?: string };
