@@ -20,6 +20,8 @@ const (
 	minScannedBlocks = 8
 	scanGrowthFactor = 5
 	maxScannedBlocks = 200
+	// maxRangeEvents is the expected number of events from which the ranges of a search no longer grow.
+	maxRangeEvents = 100_000
 )
 
 // errComplete ends an iteration early.
@@ -55,8 +57,9 @@ type decisionScan struct {
 	isMatch  func(*execution) bool
 
 	// entries is ordered oldest first.
-	entries    []execution
-	rangeCount uint64
+	entries []execution
+	// rangeCount and eventCount are the records and the events of the last range.
+	rangeCount, eventCount uint64
 }
 
 func (s *decisionScan) isDone() bool { return len(s.entries) == s.limit || s.end.record <= s.minAfter }
@@ -65,8 +68,10 @@ func (s *decisionScan) isDone() bool { return len(s.entries) == s.limit || s.end
 func (s *decisionScan) scanRange(ctx context.Context) error {
 	s.rangeCount = min(max(s.rangeCount*scanGrowthFactor, minScannedBlocks), maxScannedBlocks)
 	after := s.end.record - min(s.rangeCount, s.end.record-s.minAfter)
+	s.eventCount = 0
 	var found []execution
 	err := s.network.FollowEvents(ctx, s.name, after, func(block *event.Block) error {
+		s.eventCount += uint64(len(block.Events))
 		for index := range block.Events {
 			e := &block.Events[index]
 			if e.Kind != event.Decided || block.Index >= s.end.record && index >= s.end.event {
@@ -141,6 +146,7 @@ func (s *server) listDecisions(r *http.Request) (any, error) {
 		}
 	}
 	for start := time.Now(); err == nil && !scan.isDone() && time.Since(start) < scanTimeout; {
+		scan.rangeCount = min(scan.rangeCount, scan.rangeCount*maxRangeEvents/max(scan.eventCount*scanGrowthFactor, 1))
 		err = scan.scanRange(ctx)
 	}
 	overview := &s.getCaches(name).overview

@@ -14,7 +14,7 @@ import (
 
 const (
 	// scanTimeout is how long one request searches for matches. The page then ends early, with a cursor.
-	scanTimeout = 2 * time.Second
+	scanTimeout = 500 * time.Millisecond
 	// maxScanLength is the API's page limit.
 	maxScanLength = 1000
 )
@@ -109,21 +109,4 @@ func (s *server) scanUnsettled(
 	}
 	list.Next = filter.Source + "/" + base64.RawURLEncoding.EncodeToString(token)
 	return nil
-}
-
-func (s *server) listFailed(r *http.Request) (any, error) {
-	filter, err := parseMessageFilter(r)
-	if err != nil {
-		return nil, err
-	}
-	request, err := s.parseListRequest(r)
-	if err != nil {
-		return nil, err
-	}
-	failures, isComplete, err := s.network.ListFailed(r.Context(), filter, false)
-	list := newList[client.FailedMessage]()
-	list.Total, list.IsPruned = uint64(len(failures)), !isComplete
-	list.addWarning(health.DescribeUnknownSenders(filter, failures))
-	list.setPage(failures, request.offset)
-	return list, err
 }

@@ -60,7 +60,7 @@ func NewHandler(ctx context.Context, observer *health.Observer, allowedHosts []s
 	mux.Handle("GET /api/refusals", endpoint(s.listRefusals))
 	mux.Handle("GET /api/problems", endpoint(s.listProblems))
 	mux.Handle("GET /api/messages", limitConcurrency(scans, s.listUnsettled))
-	mux.Handle("GET /api/failed", limitConcurrency(scans, s.listFailed))
+	mux.Handle("GET /api/all", limitConcurrency(scans, s.listAllMessages))
 	mux.Handle("GET /api/decisions", limitConcurrency(scans, s.listDecisions))
 	mux.Handle("GET /api/message", limitConcurrency(lookups, s.getMessage))
 	mux.Handle("GET /api/evidence", limitConcurrency(lookups, s.getEvidence))

@@ -38,7 +38,7 @@ func TestHandlerWithStoppedNetwork(t *testing.T) {
 		{"GET", "http://127.0.0.1/api/messages?ledger=hub", "", http.StatusOK, `"missing":["hub"]`},
 		{"GET", "http://127.0.0.1/api/messages?cursor=hub/!", "", http.StatusBadRequest, "cursor"},
 		{"GET", "http://127.0.0.1/api/refusals?cursor=-1", "", http.StatusBadRequest, "cursor"},
-		{"GET", "http://127.0.0.1/api/failed?ledger=hub", "", http.StatusBadRequest, "a source and a destination"},
+		{"GET", "http://127.0.0.1/api/all?since=yesterday", "", http.StatusBadRequest, "expected a duration before now"},
 		{"GET", "http://127.0.0.1/no/such/page", "", http.StatusNotFound, `"./../../assets/app.js"`},
 		{"POST", "http://127.0.0.1/api/network", "", http.StatusMethodNotAllowed, ""},
 		{"POST", "http://127.0.0.1/api/verify", "same-origin", http.StatusOK, `"error":{"code":"malformed"`},

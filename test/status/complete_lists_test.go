@@ -86,7 +86,11 @@ func TestSenderFilterHasTheMessagesOfCalls(t *testing.T) {
 	const failedList = "messages --failed --ledger a --to b --sender alice"
 	f.waitForOutput(failedList, "a/b/lending/2")
 	f.expectOutput(failedList, 0, "whose client is not recorded")
-	f.waitForExplorer("/api/failed?ledger=a&to=b&sender=alice", "whose client is not recorded")
+	f.waitForExplorer("/api/all?verdict=failed&sender=alice", `"id":"a/b/lending/2"`)
+	f.expectOutput("messages --all --verdict failed --sender alice --json", 0, `"caller":"alice"`)
+	if output := f.runCommand("messages --all --sender bob --json"); output != "" {
+		t.Errorf("all messages of bob are %s, expected none", output)
+	}
 }
 
 func TestRegistryListSaysThatNoLedgerHasAnswered(t *testing.T) {
@@ -112,10 +116,10 @@ func TestFilterWithAnUnknownNameIsRefused(t *testing.T) {
 	}
 	f.expectOutput("messages --ledger a --app inbox --sender admin", 0, "")
 	for path, expected := range map[string]string{
-		"/api/messages?app=Inbox":         "no application is called",
-		"/api/messages?sender=alice":      "no client is called",
-		"/api/failed?ledger=a&to=b&via=a": "takes none of the filters",
-		"/api/problems?kind=channels":     "expected one of",
+		"/api/messages?app=Inbox":      "no application is called",
+		"/api/messages?sender=alice":   "no client is called",
+		"/api/all?ledger=a&to=b&via=a": "takes none of the filters",
+		"/api/problems?kind=channels":  "expected one of",
 	} {
 		if body := f.readExplorer(path); !strings.Contains(body, expected) {
 			t.Errorf("the response to %s is %s, expected %q", path, body, expected)

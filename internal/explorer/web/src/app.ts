@@ -2,7 +2,15 @@
 import { type Page, renderNotice } from "./components";
 import { createElement, patchContent, requireElement, setAttributes } from "./dom";
 import { showLedger } from "./pages/ledger";
-import { showChannels, showDecisions, showFailed, showMessages, showProblems, showRefusals } from "./pages/lists";
+import {
+  showAllMessages,
+  showChannels,
+  showDecisions,
+  showFailed,
+  showMessages,
+  showProblems,
+  showRefusals,
+} from "./pages/lists";
 import { showMessage } from "./pages/message";
 import { showNetwork } from "./pages/network";
 import { showSearch } from "./pages/search";
@@ -19,6 +27,7 @@ const ROUTES = new Map<string, [title: string, showPage: (page: Page, argument: 
   ["problems", ["Problems", showProblems]],
   ["messages", ["Unsettled messages", showMessages]],
   ["failed", ["Failed messages", showFailed]],
+  ["all", ["All messages", showAllMessages]],
   ["decisions", ["Decisions", showDecisions]],
   ["channels", ["Channels", showChannels]],
   ["verify", ["Verify a proof", showVerify]],

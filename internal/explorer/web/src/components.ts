@@ -48,7 +48,7 @@ export function renderBadge(tone: Tone, text: string): Child {
 }
 
 export function renderVerdict(verdict: string): Child {
-  const tones: Record<string, Tone> = { executed: "good", application_error: "warning" };
+  const tones: Record<string, Tone> = { executed: "good", application_error: "warning", pending: "active", outcome_unknown: "warning" };
   return renderBadge(tones[verdict] ?? "bad", formatIdentifier(verdict));
 }
 
@@ -94,7 +94,7 @@ export function renderLoading(): Child {
   return createElement("p", { class: "empty", role: "status" }, "Loading…");
 }
 
-export function renderStatistics(...statistics: [label: string, value: string, tone?: Tone][]): Child {
+export function renderStatistics(...statistics: [label: string, value: Child, tone?: Tone][]): Child {
   return createElement(
     "dl",
     "statistics",
@@ -110,35 +110,6 @@ export function renderFields(...fields: [label: string, value: Child][]): Child 
     "dl",
     "fields",
     fields.map(([label, value]) => value && [createElement("dt", "", label), createElement("dd", "", value)]),
-  );
-}
-
-export type Column<T> = [
-  title: string,
-  renderCell: (row: T) => Child,
-  className?: "number" | "nowrap" | "wide" | "identifier",
-];
-
-export function renderTable<T>(rows: T[], emptyText: string, ...columns: Column<T>[]): Child {
-  if (rows.length === 0) return renderEmpty(emptyText);
-  const head = createElement(
-    "tr",
-    "",
-    columns.map(([title, , className]) => createElement("th", { scope: "col", class: className }, title)),
-  );
-  const body = rows.map((row) =>
-    createElement(
-      "tr",
-      "",
-      columns.map(([title, renderCell, className]) =>
-        createElement("td", { class: className, "data-label": title }, renderCell(row)),
-      ),
-    ),
-  );
-  return createElement(
-    "div",
-    "scroll",
-    createElement("table", "", createElement("thead", "", head), createElement("tbody", "", body)),
   );
 }
 

@@ -39,6 +39,20 @@ export function formatTime(time: string | number): string {
   return `${new Date().toISOString().startsWith(date) ? "" : `${date} `}${clock} UTC`;
 }
 
+const UNIT_FACTORS: Record<string, number> = { ms: 1e-3, min: 60, h: 3600, KiB: 2 ** 10, MiB: 2 ** 20, GiB: 2 ** 30 };
+
+/**
+ * Reverses formatTime and, with `isQuantity`, the formats of counts, rates, bytes and durations. The result is NaN for
+ * a quantity without a number, and undefined for any other text.
+ */
+export function parseDisplayedValue(text: string, isQuantity: boolean): number | undefined {
+  const time = /^(?:(\d{4}-\d\d-\d\d) )?(\d\d:\d\d:\d\d\.\d{3}) UTC$/.exec(text);
+  if (time) return Date.parse(`${time[1] ?? new Date().toISOString().slice(0, 10)}T${time[2] ?? ""}Z`);
+  if (!isQuantity) return undefined;
+  const terms = [...text.replaceAll(",", "").matchAll(/(\d+(?:\.\d+)?)(?: ([A-Za-z]+))?/g)];
+  return terms.length > 0 ? sumBy(terms, ([, value, unit = ""]) => Number(value) * (UNIT_FACTORS[unit] ?? 1)) : NaN;
+}
+
 /** Turns an identifier such as light_client into words. */
 export function formatIdentifier(identifier: string): string {
   return identifier.replaceAll("_", " ");

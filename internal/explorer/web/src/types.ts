@@ -195,3 +195,8 @@ export interface ValidProof {
 }
 
 export type Verification = ValidProof | { error: Failure };
+
+export interface ListedMessage extends Decision {
+  sender?: string;
+  caller?: string;
+}

@@ -9,6 +9,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { after, afterEach, test } from "node:test";
+import { transform } from "esbuild";
 import { chromium } from "playwright-core";
 
 const { HOPGATE_BINARY, HOPGATE_DIR, SCREENSHOT_DIRECTORY } = process.env;
@@ -108,6 +109,42 @@ test("the graph is stable, and the keyboard selects a ledger", async () => {
   await waitForText("optimistic", findCard("rollup"));
   assert.equal(await page.locator(".vertex.dimmed").count(), 4);
   assert.deepEqual(await getPositions(), positions);
+});
+
+test("displayed values compare by magnitude across units", async () => {
+  const { code } = await transform(await readFile(join(import.meta.dirname, "../src/format.ts")), { loader: "ts" });
+  const format = await import(`data:text/javascript,${encodeURIComponent(code)}`);
+  for (const [formatValue, values] of [
+    [format.formatDuration, [999, 1000, 59_000, 61_000, 3_599_000, 3_660_000]],
+    [format.formatBytes, [1000, 1024, 2 ** 20, 2 ** 30]],
+    [format.formatRate, [0.5, 9.5, 999, 1000]],
+    [format.formatTime, [Date.UTC(2020, 0, 1, 23), Date.UTC(2020, 0, 2), Date.now()]],
+  ]) {
+    const parsed = values.map((value) => format.parseDisplayedValue(formatValue(value), true));
+    assert.ok(
+      parsed.slice(1).every((value, index) => value > parsed[index]),
+      `${formatValue.name} gives ${parsed}`,
+    );
+  }
+});
+
+test("a table sorts by value, and keeps its order across updates", async () => {
+  await page.goto("/search");
+  const getCells = (label) => page.locator(`td[data-label="${label}"]`).allTextContents();
+  const sortByFinality = () => page.getByRole("button", { name: "Finality" }).press("Enter");
+  await waitForText("rollup");
+  const [names, delays] = [await getCells("Ledger"), await getCells("Finality")];
+  const getMilliseconds = (text) => parseFloat(text) * (text.endsWith(" ms") ? 1 : 1000);
+  const ascending = delays.toSorted((a, b) => getMilliseconds(a) - getMilliseconds(b));
+  assert.notDeepEqual(delays, ascending);
+  await sortByFinality();
+  assert.deepEqual(await getCells("Finality"), ascending.toReversed());
+  await sortByFinality();
+  for (let count = 0; count < 2; count++) await page.waitForResponse(/api\/network/);
+  assert.deepEqual(await getCells("Finality"), ascending);
+  await saveScreenshot("sorted");
+  await sortByFinality();
+  assert.deepEqual(await getCells("Ledger"), names);
 });
 
 test("empty lists and unknown names say so", async () => {
@@ -540,8 +577,31 @@ test("a stalled channel leads to its blocker, and a stalled link to its messages
   await page.goto("/channels");
   await findProblem("channel closed").getByRole("link", { name: firstId }).waitFor();
   await clickLink("List the failed messages", findProblem("channel closed"));
-  await waitForText("2 of 2,");
-  assert.deepEqual(await page.locator("tbody a").allTextContents(), [firstId, secondId]);
+  // The list is loaded once, and has a failure only after its settlement.
+  const listedIds = page.locator("tbody a");
+  while ((await listedIds.count()) < 2) {
+    await page.reload();
+    await waitForText("newest outcome first");
+  }
+  const sortByMessage = () => page.getByRole("button", { name: "Message", exact: true }).click();
+  await sortByMessage();
+  assert.deepEqual(await listedIds.allTextContents(), [firstId, secondId]);
+  await sortByMessage();
+  assert.deepEqual(await listedIds.allTextContents(), [secondId, firstId]);
+  await saveScreenshot("failed");
+  await sortByMessage();
+
+  await page.goto(`/ledger/${secondId.split("/")[1]}`);
+  await page.locator(".statistics div").filter({ hasText: "Failed in total" }).getByRole("link").click();
+  await waitForText(firstId);
+  await page.goto("/all?since=1h&verdict=executed");
+  await waitForText("executed", page.locator("tbody"));
+  assert.equal(await page.getByText(firstId, { exact: true }).count(), 0);
+  await saveScreenshot("all");
+  await submitSearch("failed");
+  await page.waitForURL("/failed");
+  await page.goto("/");
+  await clickLink("Failed", page.getByRole("navigation"));
   await clickLink(secondId);
   await waitForText("An earlier message of its ordered channel failed");
 });

@@ -10,7 +10,6 @@ import {
   renderProtocol,
   renderResource,
   renderStatistics,
-  renderTable,
   renderUnavailable,
   type Tone,
 } from "../components";
@@ -18,6 +17,7 @@ import { type Child, createElement, patchContent } from "../dom";
 import { formatAge, formatBytes, formatCount, formatDuration, formatIdentifier, formatRate, UNKNOWN } from "../format";
 import { renderCondition } from "../problems";
 import { renderReason } from "../reason";
+import { renderTable } from "../table";
 import type { Ledger, LedgerDetails, Link, Network, Result, Status, Stream } from "../types";
 import { buildUrl, getMessagesUrl } from "../urls";
 import { DECISION_COLUMNS, MESSAGE_COLUMNS, renderLateness } from "./lists";
@@ -73,7 +73,14 @@ function renderLedger(ledger: Ledger, links: Link[], details: LedgerDetails): Ch
       ["Executed", formatRate(ledger.executed_rate)],
       ["Unsettled", formatReported(ledger, formatCount(ledger.unsettled))],
       ["Executed in total", formatReported(ledger, formatCount(ledger.executed))],
-      ["Failed in total", formatReported(ledger, formatCount(ledger.failed))],
+      [
+        "Failed in total",
+        createElement(
+          "a",
+          { href: buildUrl("failed", { to: ledger.name, verdict: "failed" }) },
+          formatReported(ledger, formatCount(ledger.failed)),
+        ),
+      ],
     ),
     createElement(
       "div",

@@ -1,11 +1,9 @@
 import {
-  type Column,
   type Page,
   renderBadge,
   renderDirection,
   renderLedgerLink,
   renderMessageLink,
-  renderTable,
   renderUserText,
   renderVerdict,
 } from "../components";
@@ -14,7 +12,8 @@ import { formatAge, formatCount, formatIdentifier, formatTime, UNKNOWN } from ".
 import { type Field, showList } from "../list";
 import { renderFindings } from "../problems";
 import { renderReason, renderRefusalDetail } from "../reason";
-import type { Decision, Finding, Refusal, Status } from "../types";
+import { type Column, renderTable } from "../table";
+import type { Decision, Finding, ListedMessage, Refusal, Status } from "../types";
 import { buildUrl } from "../urls";
 
 /** Each update of an uncached list is a search on the ledgers. */
@@ -81,6 +80,9 @@ export function showMessages(page: Page): void {
     description: [
       "Messages whose outcome the source has not learned yet. ",
       createElement("a", { href: buildUrl("failed", shared) }, "Show failed messages instead"),
+      ", or ",
+      createElement("a", { href: buildUrl("all", shared) }, "all messages"),
+      ".",
     ],
     order: "by source, oldest first",
     emptyText: "No unsettled message matches.",
@@ -103,24 +105,46 @@ export function showMessages(page: Page): void {
   });
 }
 
+/** The parts that the lists of all and of failed messages share. */
+const MESSAGE_SEARCH = {
+  order: "by source, newest outcome first",
+  fields: [
+    ...MESSAGE_FIELDS,
+    ["verdict", "Verdicts"],
+    ["since", "Since (2h, or UTC)"],
+    ["until", "Until"],
+    ["min_sequence", "From sequence"],
+  ] satisfies Field[],
+  pollIntervalMs: Infinity,
+  renderRows: (rows: ListedMessage[]) =>
+    renderTable<ListedMessage>(
+      rows,
+      "",
+      ...DECISION_COLUMNS,
+      ["Sender", ({ sender, caller }) => renderUserText(sender ?? caller ?? UNKNOWN), "nowrap"],
+    ),
+};
+
 export function showFailed(page: Page): void {
-  showList<Status>(page, {
+  showList(page, {
+    ...MESSAGE_SEARCH,
     path: "failed",
+    source: ["api/all", page.parameters.get("verdict") ? {} : { verdict: "failed,application_error" }],
     title: "Failed messages",
     description: renderReason(
-      "Messages that the destination decided not to execute. `hopgate messages --failed --batch` prints them for sending again.",
+      "Failures and application errors that the source has learned of. `hopgate messages --failed --batch` prints the failures for sending again.",
     ),
-    order: "in the order of sending",
-    emptyText: "No failed message matches.",
-    fields: [...MESSAGE_FIELDS, ["min_sequence", "From sequence"]],
-    required: ["ledger", "to"],
-    pollIntervalMs: Infinity,
-    renderRows: (rows) =>
-      renderTable(
-        rows.map(({ id, channel, verdict = "", decided_at: time = "" }) => ({ id, channel, verdict, time })),
-        "",
-        ...DECISION_COLUMNS,
-      ),
+    emptyText: "No message has failed.",
+  });
+}
+
+export function showAllMessages(page: Page): void {
+  showList(page, {
+    ...MESSAGE_SEARCH,
+    path: "all",
+    title: "All messages",
+    description: "Each source's pending messages with the times of their sends, and then its settled ones.",
+    emptyText: "No message was sent.",
   });
 }
 

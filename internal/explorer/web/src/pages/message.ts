@@ -12,7 +12,6 @@ import {
   renderMessageLink,
   renderNotice,
   renderResource,
-  renderTable,
   renderUnavailable,
   renderUserText,
   renderVerdict,
@@ -21,6 +20,7 @@ import { type Child, createElement, patchContent } from "../dom";
 import { formatDuration, formatQuantity, formatTime } from "../format";
 import { renderMessagesLink } from "../problems";
 import { renderReason } from "../reason";
+import { renderTable } from "../table";
 import { getAttemptLabel, getRequestName, renderJourney } from "../timeline";
 import type { Status, Verification } from "../types";
 import { buildUrl, getMessageUrl } from "../urls";

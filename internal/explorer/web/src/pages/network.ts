@@ -11,7 +11,6 @@ import {
   renderProtocol,
   renderResource,
   renderStatistics,
-  renderTable,
 } from "../components";
 import { type Child, createElement, patchContent } from "../dom";
 import {
@@ -26,6 +25,7 @@ import {
 } from "../format";
 import { renderGraph } from "../graph";
 import { renderCondition, renderFindings } from "../problems";
+import { renderTable } from "../table";
 import type { Ledger, Link, Network } from "../types";
 import { buildUrl, getLedgerUrl } from "../urls";
 

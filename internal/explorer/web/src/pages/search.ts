@@ -19,6 +19,10 @@ export function showSearch({ root, parameters, signal, redirect }: Page): void {
       redirect(getLedgerUrl(match.name));
       return;
     }
+    if (network.value && matches.length === 0 && query.toLowerCase() === "failed") {
+      redirect(buildUrl("failed"));
+      return;
+    }
     patchContent(
       root,
       renderHeading(

@@ -10,13 +10,13 @@ import {
   renderNotice,
   renderProtocol,
   renderResource,
-  renderTable,
   renderUserText,
   renderVerdict,
 } from "../components";
 import { type Child, createElement, patchContent } from "../dom";
 import { formatBytes, formatTime } from "../format";
 import { renderReason } from "../reason";
+import { renderTable } from "../table";
 import type { ValidProof, Verification } from "../types";
 import { buildUrl } from "../urls";
 
