@@ -82,25 +82,21 @@ func openHandler(t *testing.T, network *testnet.Network, allowedHosts ...string)
 	return NewHandler(t.Context(), observer, allowedHosts)
 }
 
+func readPage(t *testing.T, handler http.Handler, path, cursor string) (page listView[struct{ ID string }]) {
+	response := httptest.NewRecorder()
+	handler.ServeHTTP(response, httptest.NewRequest("GET", "http://localhost"+path+"&cursor="+url.QueryEscape(cursor), nil))
+	if json.Unmarshal(response.Body.Bytes(), &page) != nil || response.Code != http.StatusOK || len(page.Rows) > pageLength {
+		t.Fatalf("%s at cursor %q: got %d with %d rows: %.200s", path, cursor, response.Code, len(page.Rows), response.Body)
+	}
+	return page
+}
+
 // readAllPages returns the IDs in the list at path, which has a query.
 func readAllPages(t *testing.T, handler http.Handler, path string) (ids []string) {
 	for cursor := ""; ; {
-		response := httptest.NewRecorder()
-		handler.ServeHTTP(
-			response,
-			httptest.NewRequest("GET", "http://localhost"+path+"&cursor="+url.QueryEscape(cursor), nil),
-		)
-		var page listView[struct{ ID string }]
-		if json.Unmarshal(response.Body.Bytes(), &page) != nil || response.Code != http.StatusOK ||
-			len(page.Rows) > pageLength {
-			t.Fatalf(
-				"%s at cursor %q: got %d with %d rows: %.200s",
-				path,
-				cursor,
-				response.Code,
-				len(page.Rows),
-				response.Body,
-			)
+		page := readPage(t, handler, path, cursor)
+		if len(page.Missing) > 0 {
+			t.Errorf("%s at cursor %q omits the ledgers %v", path, cursor, page.Missing)
 		}
 		for _, row := range page.Rows {
 			ids = append(ids, row.ID)
@@ -139,6 +135,10 @@ links: [{between: [A, B], protocol: light_client}]
 		t.Fatal(result.Stderr)
 	}
 	handler := openHandler(t, network)
+	// A response omits a ledger whose first overview takes longer than responseTimeout.
+	testnet.WaitUntil(t, "the overviews of both ledgers are cached", func() bool {
+		return len(readPage(t, handler, "/api/messages?app=lending", "").Missing) == 0
+	})
 	expectIDs := func(path string, expected []string) {
 		t.Helper()
 		if actual := readAllPages(t, handler, path); !slices.Equal(actual, expected) {

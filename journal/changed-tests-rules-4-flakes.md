@@ -1,0 +1,7 @@
+# Tests that depended on a race
+
+Each race was confirmed with a temporary sleep, with which the old test fails and the new one passes.
+
+| Test | Race | Change |
+|---|---|---|
+| `TestPagesHaveEachMatchOnce` | The explorer's first response omits, and names as missing, a ledger whose overview takes over 350 ms | It waits until both overviews are cached, and then also fails if a page names a missing ledger |
