@@ -9,12 +9,13 @@ linters:
       # The rows are those of docs/architecture.md. Rows 1 to 5 list what they may import, so a new package needs a row.
       rules:
         row1:
-          files: ["!$test", "**/{app,event,ir,merkle,registry,signature}/*.go", "**/internal/{actor,jsontree,share,stage,statemachine,wire}/*.go"]
+          files: ["!$test", "**/{app,event,ir,merkle,registry,signature}/*.go", "**/internal/{actor,arena,jsontree,share,stage,statemachine,wire}/*.go"]
           list-mode: lax
           allow:
             - github.com/fallowmere/hopgate/app$
             - github.com/fallowmere/hopgate/event
             - github.com/fallowmere/hopgate/internal/actor$
+            - github.com/fallowmere/hopgate/internal/arena
             - github.com/fallowmere/hopgate/internal/jsontree
             - github.com/fallowmere/hopgate/internal/share
             - github.com/fallowmere/hopgate/internal/stage
@@ -33,6 +34,7 @@ linters:
             - github.com/fallowmere/hopgate/app$
             - github.com/fallowmere/hopgate/event
             - github.com/fallowmere/hopgate/internal/actor$
+            - github.com/fallowmere/hopgate/internal/arena
             - github.com/fallowmere/hopgate/internal/jsontree
             - github.com/fallowmere/hopgate/internal/share
             - github.com/fallowmere/hopgate/internal/stage
@@ -55,6 +57,7 @@ linters:
             - github.com/fallowmere/hopgate/apps/
             - github.com/fallowmere/hopgate/event
             - github.com/fallowmere/hopgate/internal/actor$
+            - github.com/fallowmere/hopgate/internal/arena
             - github.com/fallowmere/hopgate/internal/gateway
             - github.com/fallowmere/hopgate/internal/inspect
             - github.com/fallowmere/hopgate/internal/jsontree
@@ -96,6 +99,7 @@ linters:
             - github.com/fallowmere/hopgate/app$
             - github.com/fallowmere/hopgate/event
             - github.com/fallowmere/hopgate/internal/actor$
+            - github.com/fallowmere/hopgate/internal/arena
             - github.com/fallowmere/hopgate/internal/atomicfile
             - github.com/fallowmere/hopgate/internal/fileid
             - github.com/fallowmere/hopgate/internal/jsontree
@@ -126,6 +130,7 @@ linters:
             - github.com/fallowmere/hopgate/client
             - github.com/fallowmere/hopgate/event
             - github.com/fallowmere/hopgate/internal/actor$
+            - github.com/fallowmere/hopgate/internal/arena
             - github.com/fallowmere/hopgate/internal/agent
             - github.com/fallowmere/hopgate/internal/api
             - github.com/fallowmere/hopgate/internal/archive
@@ -182,7 +187,7 @@ linters:
             - { pkg: github.com/fallowmere/hopgate/protocol/protocoltest, desc: only tests import row 8 }
             - { pkg: github.com/fallowmere/hopgate/test/, desc: only tests import row 8 }
         pure:
-          files: ["!$test", "**/{app,event,ir,merkle,registry,signature}/*.go", "**/internal/{actor,jsontree,share,stage,statemachine,wire}/*.go", "**/{proofjson,verifier}/*.go", "**/protocol/**", "**/apps/**", "**/internal/{gateway,inspect,linkquery,linkstate,outcomelog,routing}/**", "!**/internal/gateway/gatewaytest/*.go", "**/client/internal/ordering/*.go", "!**/internal/actor/*.go"]
+          files: ["!$test", "**/{app,event,ir,merkle,registry,signature}/*.go", "**/internal/{actor,arena,jsontree,share,stage,statemachine,wire}/*.go", "**/{proofjson,verifier}/*.go", "**/protocol/**", "**/apps/**", "**/internal/{gateway,inspect,linkquery,linkstate,outcomelog,routing}/**", "!**/internal/gateway/gatewaytest/*.go", "**/client/internal/ordering/*.go", "!**/internal/actor/*.go"]
           list-mode: lax
           deny:
             - { pkg: net, desc: rows 1 to 3 do no I/O }

@@ -91,14 +91,14 @@ func (a *ancestry) computeRoot(position Checkpoint, treeRoot Hash) (root, bodyHa
 }
 
 // cutAncestry splits a checkpoint proof without a cover path into its ancestry and its Merkle proof.
-func (f DeliveryFormat) cutAncestry(proof []byte) (found ancestry, merkleProof []byte, err error) {
+func (f DeliveryFormat) cutAncestry(memory *Arena, proof []byte) (found ancestry, merkleProof []byte, err error) {
 	if !f.hasPrefix(proof, prefixAncestry) {
 		return found, proof, nil
 	}
 	reader := wire.NewReader(proof[1:])
 	base := Hash(reader.Hash())
 	found.skipped = readHashList(reader, MaxGap)
-	found.roots = append(make([]Hash, 0, 1+found.skipped.Len()), base)
+	found.roots = append(memory.hashes.Allocate(1 + found.skipped.Len())[:0], base)
 	for index := range found.skipped.Len() {
 		found.roots = append(found.roots, hashLink(found.roots[index], found.skipped.getHash(index)))
 	}
@@ -154,7 +154,7 @@ func ComputeCheckpointRoot(position Checkpoint, proof []byte, leaf Hash, maxDept
 func (f DeliveryFormat) computeCheckpointRoot(
 	position Checkpoint, proof []byte, leaf Hash, maxDepth int,
 ) (Hash, error) {
-	found, merkleProof, err := f.cutAncestry(proof)
+	found, merkleProof, err := f.cutAncestry(new(Arena), proof)
 	if err != nil {
 		return Hash{}, err
 	}

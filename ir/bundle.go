@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"github.com/fallowmere/hopgate/internal/wire"
-	"github.com/fallowmere/hopgate/merkle"
 )
 
 // RawBundle is the wire form of a list of packets, with each hop stored once. Nothing in it is
@@ -137,18 +136,18 @@ func (l *bundleLinker) decodeRaw(encoded []byte) error {
 // DecodeBundle decodes packets and recomputes every receipt and checkpoint root from them. It
 // checks the structure only; the verifier checks the evidence. The packets alias encoded.
 func DecodeBundle(network Hash, encoded []byte) ([]*Packet, error) {
-	return LinkedFormat.decodeBundle(network, encoded)
+	return LinkedFormat.decodeBundle(new(Arena), network, encoded)
 }
 
-func (f DeliveryFormat) decodeBundle(network Hash, encoded []byte) ([]*Packet, error) {
+func (f DeliveryFormat) decodeBundle(memory *Arena, network Hash, encoded []byte) ([]*Packet, error) {
 	linker := bundleLinkers.Get().(*bundleLinker)
 	defer bundleLinkers.Put(linker)
 	defer linker.reset()
-	linker.format = f
+	linker.format, linker.memory = f, *memory
 	if err := linker.decodeRaw(encoded); err != nil {
 		return nil, err
 	}
-	linker.hops = make([]Hop, len(linker.raw.Hops))
+	linker.hops = memory.hops.Allocate(len(linker.raw.Hops))
 	linker.usages = resizeSlice(linker.usages, len(linker.hops))
 	packets, err := linker.linkPackets(network)
 	for position := 0; position < MaxHops && err == nil; position++ {
@@ -168,7 +167,7 @@ type hopUsage struct {
 type bundleLinker struct {
 	format DeliveryFormat
 	raw    RawBundle
-	arena  merkle.Arena
+	memory Arena
 	hops   []Hop
 	usages []hopUsage
 	// hopIndices and leaves are the memory of the slices in raw.Packets and in usages.
@@ -182,13 +181,13 @@ var bundleLinkers = sync.Pool{New: func() any { return &bundleLinker{} }}
 func (l *bundleLinker) reset() {
 	clear(l.raw.Hops)
 	clear(l.raw.Packets)
-	l.arena, l.hops = merkle.Arena{}, nil
+	l.memory, l.hops = Arena{}, nil
 }
 
 // linkPackets resolves the references. Hops are numbered in the order of their first use.
 func (l *bundleLinker) linkPackets(network Hash) ([]*Packet, error) {
-	storage := make([]Packet, len(l.raw.Packets))
-	packets := make([]*Packet, len(l.raw.Packets))
+	storage := l.memory.packets.Allocate(len(l.raw.Packets))
+	packets := l.memory.packetLists.Allocate(len(l.raw.Packets))
 	usedCount, referenceCount := 0, 0
 	for packetIndex := range l.raw.Packets {
 		raw := &l.raw.Packets[packetIndex]
@@ -226,7 +225,6 @@ func (l *bundleLinker) linkPackets(network Hash) ([]*Packet, error) {
 		usage := &l.usages[index]
 		usage.leaves, leaves = leaves[:0:usage.leafCount], leaves[usage.leafCount:]
 	}
-	l.arena = merkle.NewArena(len(l.hops), referenceCount)
 	return packets, nil
 }
 
@@ -264,11 +262,11 @@ func (l *bundleLinker) sealHop(network Hash, index int) error {
 	if err != nil {
 		return err
 	}
-	if hop.ancestry, proof, err = l.format.cutAncestry(proof); err != nil {
+	if hop.ancestry, proof, err = l.format.cutAncestry(&l.memory, proof); err != nil {
 		return err
 	}
 	var treeRoot Hash
-	if hop.tree, treeRoot, err = l.arena.OpenProof(proof, leaves, MaxProofDepth); err != nil {
+	if hop.tree, treeRoot, err = l.memory.trees.OpenProof(proof, leaves, MaxProofDepth); err != nil {
 		return err
 	}
 	hop.seal(network, treeRoot)

@@ -181,7 +181,7 @@ func (h *History) BuildOutcomeTree() (*OutcomeTree, error) {
 		return nil, fmt.Errorf("%w: the decisions at height %d do not lead to their checkpoint's root",
 			wire.ErrMalformed, h.Checkpoint.Height)
 	}
-	previous, merkleProof, _ := LinkedFormat.cutAncestry(h.OutcomesProof) // ComputeCheckpointRoot has accepted it
+	previous, merkleProof, _ := LinkedFormat.cutAncestry(new(Arena), h.OutcomesProof) // ComputeCheckpointRoot has accepted it
 	tree, _ := merkle.BuildBalanced(leaves, merkleProof)
 	return &OutcomeTree{history: h, ancestry: previous, tree: tree}, nil
 }

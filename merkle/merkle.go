@@ -69,7 +69,7 @@ func ComputeRoot(leaves []Hash) Hash {
 // It fails unless proof has exactly len(leaves) leaf positions, at least one, no node deeper than
 // maxDepth, no inner node without a leaf position below it, and no trailing bytes.
 func (a *Arena) OpenProof(proof []byte, leaves []Hash, maxDepth int) (tree Tree, root Hash, err error) {
-	branches := a.takeBranches(len(leaves))
+	branches := a.branches.Allocate(max(len(leaves)-1, 0))
 	decoder := proofDecoder{reader: *wire.NewReader(proof), leaves: leaves, branches: branches}
 	root = decoder.readSubtree(maxDepth)
 	if len(leaves) == 0 || len(decoder.leaves) > 0 {

@@ -3,6 +3,8 @@ package merkle
 import (
 	"crypto/sha256"
 	"slices"
+
+	"github.com/fallowmere/hopgate/internal/arena"
 )
 
 // Tree is a proof with the hashes that are needed to prune it to any subset of its leaves. Those are the children
@@ -21,21 +23,21 @@ type branch struct {
 	leftLeafCount      int32
 }
 
-// Arena is memory that several trees share. The zero value allocates for each tree.
-type Arena struct{ free []branch }
-
-// NewArena returns memory for treeCount trees with leafCount leaves in total.
-func NewArena(treeCount, leafCount int) Arena {
-	return Arena{free: make([]branch, leafCount-treeCount)}
+// Arena is the memory of trees. The zero value allocates each tree on the heap.
+type Arena struct {
+	branches *arena.Arena[branch]
+	proofs   *arena.Arena[byte]
 }
 
-func (a *Arena) takeBranches(leafCount int) (branches []branch) {
-	count := max(leafCount-1, 0)
-	if count > len(a.free) {
-		return make([]branch, count)
-	}
-	branches, a.free = a.free[:count:count], a.free[count:]
-	return branches
+// NewArena returns an Arena whose trees are valid until its next Reset.
+func NewArena() Arena {
+	return Arena{branches: new(arena.Arena[branch]), proofs: new(arena.Arena[byte])}
+}
+
+// Reset invalidates the trees of a result of NewArena.
+func (a *Arena) Reset() {
+	a.branches.Reset()
+	a.proofs.Reset()
 }
 
 // AppendLeftSibling appends the proof of one leaf that is the right child of the root, next to sibling.
@@ -46,11 +48,16 @@ func AppendLeftSibling(buffer []byte, sibling Hash) []byte {
 // BuildBalanced returns the balanced tree over leaves, which must not be empty, and its root. The tree is nested in
 // outerProofs: each is a well-formed proof of one leaf, which the next one or the balanced tree replaces.
 func BuildBalanced(leaves []Hash, outerProofs ...[]byte) (tree Tree, balancedRoot Hash) {
+	return new(Arena).BuildBalanced(leaves, outerProofs...)
+}
+
+// BuildBalanced is the function of that name, for a tree in the arena.
+func (a *Arena) BuildBalanced(leaves []Hash, outerProofs ...[]byte) (tree Tree, balancedRoot Hash) {
 	size := 2 * len(leaves)
 	for _, outer := range outerProofs {
 		size += len(outer)
 	}
-	tree = Tree{proof: make([]byte, 0, size), branches: make([]branch, 0, len(leaves)-1)}
+	tree = Tree{proof: a.proofs.Allocate(size)[:0], branches: a.branches.Allocate(len(leaves) - 1)[:0]}
 	for _, outer := range outerProofs {
 		tree.proof = append(tree.proof, outer[:findLeaf(outer)]...)
 	}

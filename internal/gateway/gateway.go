@@ -74,6 +74,7 @@ type Gateway struct {
 	// sharedRegistry is block.Registry for Prepare, which runs on other goroutines.
 	sharedRegistry atomic.Pointer[registry.Registry]
 	current        blockState
+	recycler       prepare.Recycler
 	// unobservedCount is the number of blocks, since Open, after the last one that is observed. Apply never reads it.
 	unobservedCount uint64
 }

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/arena"
 	"github.com/fallowmere/hopgate/internal/sim"
 )
 
@@ -28,6 +29,7 @@ var (
 func TestMain(m *testing.M) {
 	debug.SetGCPercent(400) // a run allocates much and keeps little
 	debug.SetMemoryLimit(4 << 30)
+	arena.IsPoisoning.Store(true)
 	os.Exit(m.Run())
 }
 

@@ -105,7 +105,7 @@ type Machine interface {
 	// value per block. blocks are exactly those of one log entry, on every replica and in every replay, so a
 	// value may depend on the other blocks. No state is saved or restored between them.
 	Prepare(blocks ...Block) []any
-	// Apply executes a final block with the value that Prepare returned for it.
+	// Apply executes a final block with the value that Prepare returned for it, which no other call may get.
 	Apply(block Block, prepared any) Result
 	// GetNextWake returns the earliest block time at which an empty regular block has work to do, or
 	// ir.Never. The leader proposes a block at that time unless one at or after it is pending. If

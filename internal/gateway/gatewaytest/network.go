@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/fallowmere/hopgate/app"
+	"github.com/fallowmere/hopgate/internal/arena"
 	"github.com/fallowmere/hopgate/internal/audit"
 	"github.com/fallowmere/hopgate/internal/forge"
 	"github.com/fallowmere/hopgate/internal/gateway"
@@ -74,6 +75,9 @@ func New(t testing.TB, seed uint8, description string, applications ...app.Appli
 // NewFromConfig returns the network that config describes.
 func NewFromConfig(t testing.TB, config Config) *Network {
 	t.Helper()
+	if _, isBenchmark := t.(*testing.B); !isBenchmark {
+		arena.IsPoisoning.Store(true)
+	}
 	var seed [32]byte
 	binary.LittleEndian.PutUint64(seed[:], config.Seed)
 	source := rand.NewChaCha8(seed)

@@ -64,7 +64,7 @@ func (t *Table) CheckOutbound(link ir.LinkID, kind ir.AttemptKind) *ir.Error {
 }
 
 // AllocatePacket returns a zero packet, which is valid until the end of MakeBatches.
-func (t *Table) AllocatePacket() *ir.Packet { return &t.packets.Allocate(1)[0] }
+func (t *Table) AllocatePacket() *ir.Packet { return t.packets.AllocateOne() }
 
 // EncodeHeader returns the encoding of header, which is valid until the end of MakeBatches.
 func (t *Table) EncodeHeader(header *ir.Header) []byte {

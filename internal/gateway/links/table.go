@@ -5,8 +5,8 @@ package links
 import (
 	"strconv"
 
+	"github.com/fallowmere/hopgate/internal/arena"
 	"github.com/fallowmere/hopgate/internal/gateway/block"
-	"github.com/fallowmere/hopgate/internal/gateway/collections"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/gateway/restore"
 	"github.com/fallowmere/hopgate/ir"
@@ -33,7 +33,7 @@ type Table struct {
 	// encoder has the bodies of the last block's batches.
 	encoder ir.Encoder
 	// packets and headers are the memory of the attempts that the current block makes.
-	packets collections.Arena[ir.Packet]
+	packets arena.Arena[ir.Packet]
 	headers []byte
 }
 

@@ -9,6 +9,7 @@ import (
 // entry is the blocks of one log entry, which are one verifier.Group. A result of one may depend on all of them.
 type entry struct {
 	blocks []statemachine.Block
+	memory *entryMemory
 	// refreshed has the values of the last PrepareEntry after a revision, or is nil.
 	refreshed []any
 }
@@ -16,9 +17,9 @@ type entry struct {
 // PrepareEntry is statemachine.Machine.Prepare under the registry current. It returns a *Block for each of blocks.
 func (d *Decoder) PrepareEntry(current *registry.Registry, blocks []statemachine.Block) []any {
 	group := verifier.Verifier{Registry: current, Protocols: d.Protocols, Signatures: d.Signatures}.NewGroup()
-	shared, values := &entry{blocks: blocks}, make([]any, len(blocks))
+	shared, values := &entry{blocks: blocks, memory: entryMemories.Get().(*entryMemory)}, make([]any, len(blocks))
 	for index, block := range blocks {
-		prepared := d.decodeBlock(group.NewBatch(block.Time), block)
+		prepared := d.decodeBlock(shared.memory, group.NewBatch(block.Time), block)
 		prepared.entry, prepared.index, values[index] = shared, index, prepared
 	}
 	group.Verify()

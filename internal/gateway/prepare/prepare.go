@@ -64,7 +64,7 @@ type Decoder struct {
 	Signatures *signature.Verifier
 }
 
-func (d *Decoder) decodeBlock(batch *verifier.Batch, block statemachine.Block) *Block {
+func (d *Decoder) decodeBlock(memory *entryMemory, batch *verifier.Batch, block statemachine.Block) *Block {
 	prepared := &Block{Batch: batch, Transactions: make([]Transaction, len(block.Transactions))}
 	format := ir.UnlinkedFormat
 	if batch.Registry.GetLedger(d.Ledger).HasRulesV4() {
@@ -74,7 +74,7 @@ func (d *Decoder) decodeBlock(batch *verifier.Batch, block statemachine.Block) *
 		transaction := &prepared.Transactions[index]
 		*transaction = d.decodeInFormat(format, batch, encoded)
 		if delivery, ok := transaction.Decoded.(*ir.Delivery); ok && transaction.Check.Err == nil {
-			d.OpenDelivery(batch, transaction, delivery, block.Time)
+			d.openDelivery(memory, batch, transaction, delivery, block.Time)
 			// A revocation makes the forgeries that hubs have queued free to refuse, so they do not slow their link.
 			if batch.HasInactiveHop() && !block.HasRulesV1 {
 				batch.SkipInactivePackets(transaction.ListTerminalPackets())
@@ -221,14 +221,20 @@ func (d *Decoder) decodeInFormat(
 
 // OpenDelivery adds the delivery's own evidence, and every hop of the packets that end here.
 func (d *Decoder) OpenDelivery(batch *verifier.Batch, prepared *Transaction, delivery *ir.Delivery, now ir.Time) {
-	arrival, err := delivery.Open(d.Network, now)
+	d.openDelivery(new(entryMemory), batch, prepared, delivery, now)
+}
+
+func (d *Decoder) openDelivery(
+	memory *entryMemory, batch *verifier.Batch, prepared *Transaction, delivery *ir.Delivery, now ir.Time,
+) {
+	arrival, err := delivery.OpenInArena(&memory.decoded, d.Network, now)
 	if err != nil {
 		prepared.Check.Err = ir.AsError(err, ir.CodeMalformed)
 		return
 	}
 	prepared.Checkpoint = arrival.Hop.Checkpoint
-	prepared.Arrival, prepared.Check, prepared.Packets = arrival, batch.AddHop(arrival.Hop), make([]Packet,
-		len(arrival.Packets))
+	prepared.Arrival, prepared.Check = arrival, batch.AddHop(arrival.Hop)
+	prepared.Packets = memory.packets.Allocate(len(arrival.Packets))
 	terminalCount := 0
 	for index, packet := range arrival.Packets {
 		if packet.GetNextLink() != 0 {
@@ -241,7 +247,7 @@ func (d *Decoder) OpenDelivery(batch *verifier.Batch, prepared *Transaction, del
 	if terminalCount < len(arrival.Packets) {
 		batch.AddForwardedHop(arrival.Hop)
 	}
-	headers := make([]ir.Header, terminalCount)
+	headers := memory.headers.Allocate(terminalCount)
 	for index, packet := range arrival.Packets {
 		if checked := &prepared.Packets[index]; d.isTerminal(packet, checked.TransitID) {
 			checked.Header, headers = &headers[0], headers[1:]
