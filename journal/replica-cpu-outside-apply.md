@@ -30,7 +30,11 @@ Networks of 8 ledgers at 5,000/s ran side by side. Their replicas' CPU differs b
 |---|---|---|---|
 | Poll for lost batches every 1 s instead of 0.5 s | Writes -5%, reads -5% | -1.7, -0.2, -1.1% | Kept |
 | Followers' appends share the entry's bytes | No copy per follower, which was 8 to 9% of the allocated bytes | +2.0, +0.5% | Kept: it only removes work, but no gain in CPU is shown |
+| A follower keeps 1 MiB of applied entries in memory instead of 8 | RSS -8 and -7%, page faults -19 and -22% | -1.7, -1.0% | Kept |
 | The leader compresses an entry for all members | Bytes read -5% | 0.0, +0.5, -0.7% | `experiments/compress-once` |
+
+Log entries were over a quarter of the replicas' live heap, and each live byte costs two of first-use page faults. A new leader now
+reads from its disk for a follower that lacks applied entries beyond that 1 MiB.
 
 A longer poll interval is unsafe: a witness keeps 8 deliveries before gaps of 250 ms, so one could be evicted in 2 s. The
 first version also delayed a ledger's catch-up with a witness's time, which the same poll serves. A test caught that.

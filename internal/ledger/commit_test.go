@@ -24,3 +24,17 @@ func TestMembersCommitTheSameLoadAtDifferentEntries(t *testing.T) {
 		}
 	}
 }
+
+func TestFollowerDropsAppliedEntriesFromMemory(t *testing.T) {
+	const transactionSize = 256 << 10
+	g := newTestGroup(t, 1, 4, nil)
+	leader := g.waitForLeader()
+	for index := range 16 {
+		g.expectCode(g.submit(leader, fmt.Sprint(index, strings.Repeat("x", transactionSize))), "")
+	}
+	for _, replica := range g.replicas {
+		if isTrimmed := replica.log.tailBytes <= maxFollowerTailBytes; isTrimmed == (replica == leader) {
+			t.Errorf("%s holds %d bytes of entries, and the leader is %s", replica.name, replica.log.tailBytes, leader.name)
+		}
+	}
+}

@@ -343,7 +343,9 @@ func (r *Replica) startLogWrite() {
 		r.recordWrittenState(state)
 		c.writtenIndex = r.getLastIssuedIndex()
 		r.election.stalledTickCount = 0
-		log.trimTail(c.writtenIndex)
+		if log.trimTail(c.writtenIndex, maxTailBytes); r.leader != r.self {
+			log.trimTail(min(c.writtenIndex, r.applied.index), maxFollowerTailBytes)
+		}
 		r.deliverResponses(write.responses)
 		r.compactLog()
 		r.startLogWrite()

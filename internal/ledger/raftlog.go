@@ -17,6 +17,8 @@ import (
 const (
 	maxTailCount = 64
 	maxTailBytes = 8 << 20
+	// A follower needs applied entries only if it becomes the leader, so it keeps them only in a tail of this size.
+	maxFollowerTailBytes = 1 << 20
 )
 
 // raftLog is the raft.Storage over a storage.Log. It keeps the newest entries in memory, so that
@@ -77,9 +79,9 @@ func getDataSize(entries []*pb.Entry) (size int) {
 	return size
 }
 
-// trimTail drops old entries up to writtenIndex from memory.
-func (l *raftLog) trimTail(writtenIndex uint64) {
-	for (len(l.tail) > maxTailCount || len(l.tail) > 1 && l.tailBytes > maxTailBytes) && l.beforeTail.index < writtenIndex {
+// trimTail drops old entries up to lastIndex, which is written, from memory while the tail exceeds maxBytes.
+func (l *raftLog) trimTail(lastIndex uint64, maxBytes int) {
+	for (len(l.tail) > maxTailCount || len(l.tail) > 1 && l.tailBytes > maxBytes) && l.beforeTail.index < lastIndex {
 		l.beforeTail = getEntryPosition(l.tail[0])
 		l.tailBytes -= len(l.tail[0].GetData())
 		l.tail[0], l.tail = nil, l.tail[1:]
