@@ -3,6 +3,8 @@ package promises
 import (
 	"slices"
 	"time"
+
+	"github.com/fallowmere/hopgate/ir"
 )
 
 // The names of verdicts in the API.
@@ -29,7 +31,9 @@ func (c *checker) getVerdict(reference Reference) string {
 func (c *checker) checkSends(flowIndex uint32) {
 	flow := c.Flows[flowIndex]
 	var sequences []uint64
-	var lastSequence uint64
+	// A rate limit delays an ordered message, which other channels can then pass.
+	isOrderPerChannel := c.RefusalCounts[ir.CodeRateLimited] > 0
+	lastSequences := map[uint32]uint64{}
 	var lastAnsweredAt time.Duration
 	c.report.Counts["sent"] += len(flow.Sends)
 	for index, send := range flow.Sends {
@@ -48,10 +52,14 @@ func (c *checker) checkSends(flowIndex uint32) {
 		}
 		sequences = append(sequences, send.Sequence)
 		if send.Kind != KindIdempotent {
-			if send.Sequence < lastSequence || send.AnsweredAt < lastAnsweredAt {
+			var channel uint32
+			if isOrderPerChannel {
+				channel = send.Channel
+			}
+			if lastSequence := lastSequences[channel]; send.Sequence < lastSequence || send.AnsweredAt < lastAnsweredAt {
 				c.failSend("saved_out_of_order", reference, "it was saved or answered before the earlier send with sequence %d", lastSequence)
 			}
-			lastSequence = send.Sequence
+			lastSequences[channel] = send.Sequence
 			lastAnsweredAt = send.AnsweredAt
 		}
 		c.checkSaved(reference)
@@ -91,7 +99,7 @@ func (c *checker) checkSaved(reference Reference) {
 // channelState summarizes the sends of an ordered channel so far.
 type channelState struct {
 	lastCursor uint64
-	// hasGap is set after a saved message that did not execute, hasFailure after one that failed,
+	// hasGap is set after a saved or keyed message that did not execute, hasFailure after one that failed,
 	// and hasUnknownFate after one that may have been saved and did not execute.
 	hasGap, hasFailure, hasUnknownFate bool
 }
@@ -118,7 +126,8 @@ func (c *checker) checkChannels(flowIndex uint32) {
 			c.failSend("closed_without_failure", reference, "no predecessor on channel %d failed", send.Channel)
 		}
 		if !isExecuted(verdict) {
-			state.hasGap = state.hasGap || send.Result == ResultSaved
+			// Only the main producer has ContinueAfterRefusal, so a keyed batch must not pass an unsaved message either.
+			state.hasGap = state.hasGap || send.Result == ResultSaved || send.Kind == KindIdempotent
 			state.hasFailure = state.hasFailure || verdict != ""
 			state.hasUnknownFate = state.hasUnknownFate || send.Result == ResultUnknownFate
 		}

@@ -86,6 +86,9 @@ var mutations = []struct {
 	{"answer_count", func(_ *Record, s []Send, _ []Entry) { s[orderedFirst].AnswerCount = 2 }},
 	{"saved_out_of_order", func(_ *Record, s []Send, _ []Entry) { s[orderedClosed].Sequence = 50 }},
 	{"saved_out_of_order", func(_ *Record, s []Send, _ []Entry) { s[orderedClosed].AnsweredAt++ }},
+	{"saved_out_of_order", func(r *Record, s []Send, _ []Entry) {
+		r.RefusalCounts, s[orderedExpired].Sequence = map[ir.Code]int{ir.CodeRateLimited: 1}, 50
+	}},
 	{"id_reused", func(_ *Record, _ []Send, e []Entry) { e[3].Sequence = 1 }},
 	{"wrong_id", func(_ *Record, s []Send, _ []Entry) { s[cancelled].HasForeignID = true }},
 	{"wrong_id", func(_ *Record, _ []Send, e []Entry) { e[1].Sequence = 50 }},
@@ -122,6 +125,9 @@ var mutations = []struct {
 	{"executed_before_floor", func(r *Record, _ []Send, _ []Entry) { r.Statuses[1].AnsweredAt = 2 * second }},
 	{"executed_out_of_order", func(_ *Record, _ []Send, e []Entry) { e[1], e[2], e[1].Cursor, e[2].Cursor = e[2], e[1], 2, 3 }},
 	{"gap_skipped", func(_ *Record, s []Send, _ []Entry) { s[unknownFate].Channel = 1 }},
+	{"gap_skipped", func(_ *Record, s []Send, _ []Entry) {
+		s[refused].Kind, s[refused].Channel, s[idempotent].Channel = KindIdempotent, 2, 2
+	}},
 	{"closed_without_failure", func(_ *Record, s []Send, _ []Entry) { s[orderedExpired].Channel = 2 }},
 	{"repeat_differs", func(r *Record, _ []Send, _ []Entry) { r.Repeats[1].Sequence++ }},
 	{"conflict_accepted", func(r *Record, _ []Send, _ []Entry) { r.Repeats[2].Result = ResultSaved }},

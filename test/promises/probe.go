@@ -98,7 +98,7 @@ func (r *recorder) followMessage(ctx context.Context, reference Reference, id ir
 // sampleEntry starts, for EntryReadRate entries per second, a status on every reader and a proof. A
 // lagging replica has not applied the entry's block yet, so a read that is not linearizable misses the outcome.
 func (r *recorder) sampleEntry(ctx context.Context, entry Entry) {
-	if entry.IsForeign || entry.HasForeignID || rand.Float64()*r.options.Rate >= r.options.EntryReadRate {
+	if entry.IsForeign || entry.HasForeignID || rand.Float64()*(r.options.Rate+r.options.KeyedRate) >= r.options.EntryReadRate {
 		return
 	}
 	id := ir.MessageID{Stream: r.flows[entry.FlowIndex].stream, Sequence: entry.Sequence}
