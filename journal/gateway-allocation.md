@@ -53,6 +53,7 @@ new memory, so only the allocator's own work is saved.
 | A cached wake time per outbound stream | 0.9% | Twelve entry points of the scheduler would have to invalidate it, and a missed one makes a restarted replica differ |
 | Pooled queue chunks | 0.7% in the allocator | A caller may keep what `Read` returns |
 | No signature cache on followers | 0.5% | Too small to measure |
+| `GOGC` of 200 instead of 100 for replicas | 3.7% in marking and sweeping | Measured: −0.2, +0.4 and −0.4% of their CPU, and 7% more resident memory |
 
 ## What remains
 
