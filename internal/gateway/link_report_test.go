@@ -399,3 +399,20 @@ func TestResendsOfMessagesThatPassedADeadHubDelayNoOther(t *testing.T) {
 	expectEqual(t, "its count of further attempts", journeys[successor].attemptCount, 0)
 	expectEqual(t, "the execution count", f.Finish(5*ir.Minute).Executed, 6001)
 }
+
+// No leader withdraws a report without a fault, so its Delay would extend every timeout while the other end reports a fault.
+func TestDelayOfAReportWithoutAFaultExtendsNoTimeout(t *testing.T) {
+	f := newTwinHubFixture(t)
+	f.GetLedger("bypass").IsDown = true
+	f.Run(2 * gatewaytest.ReportDelay)
+	link := f.GetLink("hub", "beta")
+	f.Report(ir.LinkReport{Link: link.ID, Reporter: beta, Delay: ir.Hour})
+	f.reportLink("hub", "beta", ir.LinkSlow, 0)
+	link.Filter = func(*ir.Packet) bool { return false }
+	ids := f.alpha.Send(3, newTimedSend("c", ir.Hour))
+	f.Run(2 * ir.Second)
+	link.Filter = nil
+	f.alpha.Send(1, newTimedSend("", ir.Hour)) // Its answer shows that the earlier attempts are lost.
+	f.Run(15 * ir.Second)
+	f.expectVerdict(ir.VerdictExecuted, ids...)
+}

@@ -41,9 +41,15 @@ func (r *linkRecord) hasFault() bool {
 	return r != nil && (r.Reports[0].Fault != 0 || r.Reports[1].Fault != 0)
 }
 
-// getDelay returns what a slow link adds to its floor, within a factor of two.
-func (r *linkRecord) getDelay() ir.Duration {
-	return min(max(r.Reports[0].Delay, r.Reports[1].Delay), maxReportedDelay)
+// getDelay returns what a slow link adds to its floor, within a factor of two. Only an end that reports ir.LinkSlow
+// counts: no leader withdraws a report without a fault, so its Delay would apply to every later fault of the link.
+func (r *linkRecord) getDelay() (delay ir.Duration) {
+	for _, report := range r.Reports {
+		if report.Fault == ir.LinkSlow {
+			delay = max(delay, report.Delay)
+		}
+	}
+	return min(delay, maxReportedDelay)
 }
 
 // getHeldSince returns the earliest block time of the sender whose batch a stopped link may hold. The receiver of a dead
