@@ -57,7 +57,8 @@ type GroupEntry struct {
 // It calls handle for one entry at a time, and commits those for which it returns nil. The workers of a group divide
 // the entries by channel, and get those of a channel in the order of their execution. It needs rules version 4.
 //
-// It creates the group if the inbox has released no entry; otherwise a new group needs CreateInboxGroup.
+// It creates the group if the inbox has released no entry; otherwise a new group needs CreateInboxGroup. The first
+// group of an inbox needs an administrator.
 //
 // An entry is delivered again if its worker dies or is fenced before the commit, or if a restore loses the commit. So
 // store the entry's ID together with its effect, and skip an ID that is stored.

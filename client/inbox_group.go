@@ -26,7 +26,7 @@ func (c *Client) ListInboxGroups(ctx context.Context, ledgerName string) ([]Inbo
 }
 
 // CreateInboxGroup adds a group that starts at the oldest retained entry, unless it exists. It returns the cursor
-// behind which the group continues.
+// behind which the group continues. The first group of an inbox needs an administrator.
 func (c *Client) CreateInboxGroup(ctx context.Context, ledgerName, group string) (committed uint64, err error) {
 	result, err := c.callGroup(ctx, ledgerName, inbox.GroupCall{Action: inbox.ActionCreate, Group: group})
 	return result.Committed, err

@@ -37,14 +37,15 @@ type Action string
 
 // Actions.
 const (
-	// ActionCreate adds a group that starts at the oldest retained entry. It is safe to repeat.
+	// ActionCreate adds a group that starts at the oldest retained entry. It is safe to repeat. The first group of an
+	// inbox needs an administrator.
 	ActionCreate Action = "create"
 	// ActionDelete removes a group. It needs the group's creator or an administrator.
 	ActionDelete Action = "delete"
 	// ActionAdvance commits Cursor in all partitions of a group that has no workers.
 	ActionAdvance Action = "advance"
 	// ActionJoin commits, unless Lease is fenced, and gives Worker a new lease. Worker must have stopped processing.
-	// Without a Lease it creates the group, if the inbox has released no entry.
+	// Without a Lease it includes an ActionCreate, if the inbox has released no entry.
 	ActionJoin Action = "join"
 	// ActionCommit commits and renews Lease.
 	ActionCommit Action = "commit"
@@ -149,9 +150,9 @@ func createGroup(ctx app.Context, call app.Call, request GroupCall) (*group, err
 		return nil, fmt.Errorf("the inbox has no group %q", request.Group)
 	case len(index) == MaxGroupCount:
 		return nil, fmt.Errorf("the inbox has %d groups, which is the limit; delete one", MaxGroupCount)
-	case len(index) == 0 && released > 0 && !call.Administrator:
-		return nil, errors.New("only an administrator client may create the first group of an inbox that has released entries, " +
-			"because its commits release entries for the consumers without a group")
+	case len(index) == 0 && !call.Administrator:
+		return nil, fmt.Errorf("only an administrator client may create the first group of an inbox, because its commits release "+
+			"entries for the consumers without a group; as one, run `hopgate inbox --ledger %s --group %s --create`", ctx.Ledger(), request.Group)
 	}
 	g := &group{name: request.Group, creator: call.Sender}
 	for index := range g.partitions {

@@ -54,6 +54,10 @@ func (f *fixture) callGroup(call inbox.GroupCall) (result inbox.GroupResult) {
 	return result
 }
 
+func (f *fixture) createFirstGroup(name string) {
+	f.admin.MustCall(inbox.Name, inbox.GroupCall{Action: inbox.ActionCreate, Group: name})
+}
+
 func buildJoin(group, worker string, lease, cursor uint64) inbox.GroupCall {
 	return inbox.GroupCall{
 		Action: inbox.ActionJoin, Group: group, Worker: worker, TimeoutMs: uint64(leaseTimeout.Milliseconds()), Lease: lease, Cursor: cursor,
@@ -96,6 +100,7 @@ func TestEntriesAreReleasedWhenEveryGroupHasCommittedThem(t *testing.T) {
 		}
 	}
 	f.sendMessages(10)
+	f.createFirstGroup("billing")
 	f.callGroup(inbox.GroupCall{Action: inbox.ActionCreate, Group: "audit"})
 	lease := f.callGroup(buildJoin("billing", "w", 0, 0)).Lease
 	f.callGroup(inbox.GroupCall{Action: inbox.ActionCommit, Group: "billing", Lease: lease, Cursor: 8})
@@ -123,8 +128,22 @@ func TestEntriesAreReleasedWhenEveryGroupHasCommittedThem(t *testing.T) {
 	}
 }
 
+func TestWriterCannotReleaseEntriesOfAnInboxWithoutGroups(t *testing.T) {
+	f := newFixture(t, 1)
+	f.sendMessages(3)
+	f.expectRefusal(f.alice, inbox.GroupCall{Action: inbox.ActionCreate, Group: "g"}, "only an administrator")
+	f.expectRefusal(f.alice, buildJoin("g", "w", 0, 0), "only an administrator")
+	f.expectRefusal(f.alice, inbox.GroupCall{Action: inbox.ActionAdvance, Group: "g", Cursor: 3}, `no group "g"`)
+	if count := len(f.readPage().Entries); count != 3 {
+		t.Errorf("the inbox has %d entries, expected 3", count)
+	}
+	f.admin.MustCall(inbox.Name, buildJoin("g", "w", 0, 0))
+	f.callGroup(buildJoin("second", "w", 0, 0))
+}
+
 func TestBadGroupCallsAreRefused(t *testing.T) {
 	f := newFixture(t, 1)
+	f.createFirstGroup("g")
 	f.sendMessages(1)
 	lease := f.callGroup(buildJoin("g", "w", 0, 0)).Lease
 	for input, expectedText := range map[string]string{
@@ -151,6 +170,7 @@ func TestBadGroupCallsAreRefused(t *testing.T) {
 
 func TestPausedWorkerIsFencedOnceAnotherHasTakenOver(t *testing.T) {
 	f := newFixture(t, 1)
+	f.createFirstGroup("g")
 	f.sendMessages(5)
 	paused := f.callGroup(buildJoin("g", "paused", 0, 0)).Lease
 	commit := inbox.GroupCall{Action: inbox.ActionCommit, Group: "g", Lease: paused, Cursor: 1}
@@ -212,6 +232,7 @@ func (f *fixture) runStep(name string, w *modelWorker, entryCount int, processed
 func TestWorkersThatJoinPauseAndDieSkipNoEntryAndEndBalanced(t *testing.T) {
 	for seed := range uint64(5) {
 		f := newFixture(t, seed)
+		f.createFirstGroup("g")
 		random, workers, processed := f.network.Random(), map[string]*modelWorker{}, map[uint64]bool{}
 		for generation := range 150 {
 			name := fmt.Sprint("w", generation/50+random.IntN(5))

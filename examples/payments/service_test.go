@@ -65,6 +65,7 @@ func TestServiceLosesAndRepeatsNoEffectWhenItsProcessesAreKilled(t *testing.T) {
 	executable := testnet.BuildBinary(t, "github.com/fallowmere/hopgate/examples/payments")
 	bundle, store := filepath.Join(t.TempDir(), "shop"), t.TempDir()
 	n.MustRun("bundle", "--client", "shop", "--output", bundle)
+	n.MustRun("inbox", "--ledger", "beta", "--group", "accounts", "--create")
 	startProcess := func(arguments ...string) *process {
 		command := exec.Command(executable, append([]string{"-dir", bundle, "-store", store, "-worker-timeout", "2s"}, arguments...)...)
 		command.Stderr = os.Stderr

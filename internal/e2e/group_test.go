@@ -44,7 +44,7 @@ func TestGroupsGetEveryEntryAndWorkersShareThem(t *testing.T) {
 	expectServiceError(t, n, "inbox --ledger alpha --group audit", "activate-rules")
 	n.MustRun("registry", "activate-rules")
 	testnet.WaitUntil(t, "alpha has rules version 4", func() bool {
-		return n.Run(strings.Fields("inbox --client alice --ledger alpha --group audit --create")...).ExitCode == 0
+		return n.Run(strings.Fields("inbox --ledger alpha --group audit --create")...).ExitCode == 0
 	})
 	ctx, sdk := openServiceClient(t, n)
 	ctx, cancel := context.WithCancel(ctx)
@@ -173,6 +173,7 @@ func TestWorkerStartsNoEntryAfterItsLeaseMayHaveExpired(t *testing.T) {
 	t.Parallel()
 	n := testnet.Start(t, testnet.Options{Topology: fmt.Sprintf(serviceTopology, "")})
 	fillInbox(t, n, 2) // The worker gets both in one response.
+	n.MustRun(strings.Fields("inbox --ledger alpha --group billing --create")...)
 	ctx, sdk := openServiceClient(t, n)
 	const workerTimeout = 2 * time.Second
 	replicas := []string{"alpha-r1", "alpha-r2", "alpha-r3", "alpha-r4"}

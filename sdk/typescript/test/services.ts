@@ -92,7 +92,10 @@ test("a generated key is the same in a message and in the options", OPTIONS, asy
 });
 
 test("workers share a group by channel, and a failed handler's entry is delivered again", OPTIONS, async () => {
+  await assert.rejects(client.createInboxGroup("A", "audit"), /only an administrator/);
+  await runCommand("inbox --ledger A --group first --create");
   assert.equal(await client.createInboxGroup("A", "audit"), 0n);
+  await runCommand("inbox --ledger A --group first --delete");
   const batch = Array.from({ length: 200 }, (_, index) => ({ destination: "A", channel: `c${index % 20}`, ordered: true, payload: String(index) }));
   const ids = await client.sendBatch("B", batch);
   await Promise.all(ids.map((id) => client.waitForOutcome(id as string)));

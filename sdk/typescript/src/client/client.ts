@@ -715,7 +715,7 @@ export class Client {
   /**
    * Runs one worker of a consumer group, across failovers, outages and restores, until `signal` aborts or `handle` throws. It awaits `handle` for one
    * entry at a time, and commits those that succeed. The workers of a group divide the entries by channel, and get those of a channel in order. It
-   * creates the group if the inbox has released no entry. It needs rules version 4.
+   * creates the group if the inbox has released no entry. The first group of an inbox needs an administrator. It needs rules version 4.
    *
    * An entry is delivered again if its worker dies or is fenced before the commit, or if a restore loses the commit. So store the entry's ID
    * together with its effect, and skip an ID that is stored.
