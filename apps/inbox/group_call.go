@@ -147,7 +147,7 @@ func createGroup(ctx app.Context, call app.Call, request GroupCall) (*group, err
 		return nil, fmt.Errorf("the inbox has no group %q, and a new one would miss the released entries up to cursor %d; "+
 			"to start behind them, run `hopgate inbox --ledger %s --group %[1]s --create`", request.Group, ctx.Queue().First()-1, ctx.Ledger())
 	case !isFirstJoin && request.Action != ActionCreate:
-		return nil, fmt.Errorf("the inbox has no group %q", request.Group)
+		return nil, fmt.Errorf("the inbox has no group %q; `hopgate inbox --ledger %s --group %[1]s --create` adds it", request.Group, ctx.Ledger())
 	case len(index) == MaxGroupCount:
 		return nil, fmt.Errorf("the inbox has %d groups, which is the limit; delete one", MaxGroupCount)
 	case len(index) == 0 && !call.Administrator:
