@@ -17,7 +17,7 @@ Only the chosen design was built. The others were rejected by reasoning, and hav
 | Commits | One call per page; in the background | Background. A call takes a finality delay, so pages of 1,000 would give 83 entries per second on a ledger with 12 s |
 | Filtering | In each SDK; in the replica | The replica, which checks the lease in the same read. No SDK needs the hash. Each worker's stream still makes a replica read every entry |
 | New RPCs | One per action; none | None. The writes are JSON calls of the inbox, the reads are two more fields of `FollowInbox` and `ReadInbox`, and the list is in the overview, which `health` reads anyway |
-| Who creates a group | Any worker; only an administrator | A worker, if nothing was released. A group that starts behind released entries would skip them silently, so it needs `--create`. Released entries without a group show that an administrator's consumer exists, so that first group needs an administrator |
+| Who creates a group | Any worker; only an administrator | A worker, if nothing was released. A group that starts behind released entries would skip them silently, so it needs `--create`. The first group needs an administrator. At first it did only after a release, but a reader that has not committed yet leaves no trace, so a writer could drop its entries |
 | A restore | Reset the cursors; store them without the restore's offset | Without the offset. The cursors and the queue are in one backup, so they agree. Leases come from `AllocateNumber`, so those of an earlier incarnation are void, and the fencing token never falls |
 
 An expired lease stays valid until another worker calls. After an outage of the ledger, the first worker to return keeps its progress, and the others repeat
@@ -39,7 +39,9 @@ One run at a load average above 100, with 100 ms of finality and handlers that d
 
 - A synchronous TypeScript handler never lets the commit timer run within a page, because `await` yields only to microtasks. The worker now yields every 5 ms.
 - The count of workers used the last block's time, so an idle ledger showed a dead worker for good. The query now takes the time.
-- `inbox --group G` commits what it has written, and a pipe's reader can still lose that. `--peek` and `--commit` exist for that case.
+- `inbox --group G | sleep 2` committed 2,498 lines that were only in the pipe's buffer. The worker now waits after each line until the pipe is empty, so `| head -3` commits 3.
+  100,000 lines into `wc -l` took 1.7 s instead of 1.1 s (one run); a file costs nothing more. Refusing pipes, or never committing by default, would have removed the command's main use.
+  A reader can still lose what it has read. `--peek` and `--commit` exist for that case.
 
 ## Not solved
 
