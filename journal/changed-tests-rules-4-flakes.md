@@ -5,3 +5,4 @@ Each race was confirmed with a temporary sleep, with which the old test fails an
 | Test | Race | Change |
 |---|---|---|
 | `TestPagesHaveEachMatchOnce` | The explorer's first response omits, and names as missing, a ledger whose overview takes over 350 ms | It waits until both overviews are cached, and then also fails if a page names a missing ledger |
+| `TestAwaitRestoreMarksVolumeSnapshots` | Between its backup and its rollback the ledger runs for a moment. If a relayer gives the witness a checkpoint of that time, `health` rightly reports `rolled_back` instead of `disk_copied` | The relayers are down, and the rollback now loses a saved message of which no witness knows |

@@ -133,7 +133,10 @@ func TestAwaitRestoreMarksVolumeSnapshots(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
 	f.requireExecution()
+	// If a relayer gave b the checkpoint of a lost block, health would report rolled_back instead of disk_copied.
+	f.runCommand("down", f.LoadRegistry().GetLedgerByName("a").Relayers...)
 	f.backUpDisks()
+	f.requireNextID("a/b/inbox/2")
 	f.requireFailure("a-r1 is running", "up --await-restore a")
 	f.rollBackDisks()
 	f.SimulateVolumeSnapshots(replicas...)
