@@ -144,17 +144,21 @@ func TestAttestorGetsTheCheckpointsOfOneTickInOneWrite(t *testing.T) {
 }
 
 func TestWitnessPollsOfNeighboursShareRaftRounds(t *testing.T) {
-	f := newStarFixture(t, 12)
+	const neighbourCount, pollCount = 12, 10 // A ledger polls once per second.
+	f := newStarFixture(t, neighbourCount)
 	f.World.RunFor(8 * time.Second)
 	writes := f.recordWrites()
-	f.World.RunFor(10 * time.Second)
+	f.World.RunFor(pollCount * time.Second)
 	leader, queryCount := f.GetLeader(source), 0
 	for _, neighbour := range f.Registry.ListNeighbours(source) {
 		received := writes[direction{f.GetLeader(neighbour), leader}]
 		queryCount += len(received) - countWritesWithout(clientwire.KindWitnessQuery, received)
 	}
+	if queryCount != neighbourCount*pollCount {
+		t.Errorf("the leader got %d queries, expected %d", queryCount, neighbourCount*pollCount)
+	}
 	for _, follower := range f.profile.Validators.Members {
-		if count := len(writes[direction{leader, follower}]); queryCount < 200 || count > queryCount/2 {
+		if count := len(writes[direction{leader, follower}]); count > queryCount/2 {
 			t.Errorf("%s got %d writes for %d queries, expected at most half as many", follower, count, queryCount)
 		}
 	}
