@@ -41,3 +41,6 @@ transit ledger is no hub, and keeps the long timeout because of its finality del
 
 Its heartbeat timer is late by more than an interval at every tick. After five such ticks it hands over: 3.0 s in `leader-intermittent`. If every member is short of CPU a handover does not help, so a
 member does that in one term per 30 s. Without that limit, `TestLedgerWhoseMembersAreAllShortOfCPUSeldomHandsOver` fails.
+
+The rate was first the mean since the last gap. In `test/overload`, one burst of large transactions then gave a follower the short timeout, at a time of the run at which followers
+saw the leader pause for up to 417 ms. Now every window of 2 s needs the rate. `TestBurstDoesNotMakeASlowlyGrowingLogSteady` fails with the mean.

@@ -182,7 +182,7 @@ func (r *Replica) processReady() {
 		}
 		if len(ready.Entries) > 0 {
 			r.log.accept(ready.Entries)
-			r.election.growth.recordAppend(getDataSize(ready.Entries), r.env.Elapsed())
+			r.election.growth.recordAppend(getDataSize(ready.Entries), r.config.BusyLogRate, r.env.Elapsed())
 		}
 		if isNewTerm {
 			r.election.termLeader = nil

@@ -10,6 +10,8 @@ const (
 	// The gap allows for entries of four blocks, which a finality delay of up to about 480 ms gives.
 	minSteadyDuration = 10 * time.Second
 	maxSteadyGap      = 330 * time.Millisecond
+	// Each rateWindow must have that rate, because a burst, which may stall the leader, can give it to the mean.
+	rateWindow = 2 * time.Second
 	// A timer that is maxSteadyLateness late shows that the machine is short of CPU, and counts as a gap.
 	maxSteadyLateness = 60 * time.Millisecond
 	// The leader of a steady log skips no heartbeat, so only a stall of 300 ms or more can depose it.
@@ -25,24 +27,26 @@ const (
 	lateHandoverInterval = 30 * time.Second
 )
 
-// logGrowth measures the appends since the last gap.
+// logGrowth measures the appends since the last gap or the last window below the busy rate.
 type logGrowth struct {
-	startedAt, lastAt time.Duration
-	byteCount         int
+	startedAt, lastAt, windowStartedAt time.Duration
+	windowByteCount                    int
 }
 
-func (g *logGrowth) recordAppend(byteCount int, now time.Duration) {
-	if now-g.lastAt > maxSteadyGap {
-		*g = logGrowth{startedAt: now}
+func (g *logGrowth) recordAppend(byteCount, busyRate int, now time.Duration) {
+	window := now - g.windowStartedAt
+	switch isWindowComplete := window >= rateWindow; {
+	case now-g.lastAt > maxSteadyGap, isWindowComplete && float64(g.windowByteCount) < float64(busyRate)*window.Seconds():
+		*g = logGrowth{startedAt: now, windowStartedAt: now}
+	case isWindowComplete:
+		g.windowStartedAt, g.windowByteCount = now, 0
 	}
-	g.lastAt, g.byteCount = now, g.byteCount+byteCount
+	g.lastAt, g.windowByteCount = now, g.windowByteCount+byteCount
 }
 
 func (r *Replica) isLogSteady() bool {
 	g, now := &r.election.growth, r.env.Elapsed()
-	duration := now - g.startedAt
-	return now-g.lastAt <= maxSteadyGap && duration >= minSteadyDuration &&
-		float64(g.byteCount) >= float64(r.config.BusyLogRate)*duration.Seconds()
+	return now-g.lastAt <= maxSteadyGap && now-g.startedAt >= minSteadyDuration
 }
 
 func (r *Replica) recordLeaderContact() {

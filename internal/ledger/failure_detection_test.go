@@ -132,3 +132,24 @@ func TestLedgerWhoseMembersAreAllShortOfCPUSeldomHandsOver(t *testing.T) {
 		t.Fatalf("the leader has changed %d times, expected at most once per member", changeCount)
 	}
 }
+
+func TestBurstDoesNotMakeASlowlyGrowingLogSteady(t *testing.T) {
+	runSeeds(t, 8, func(t *testing.T, seed uint64) {
+		g := newTestGroup(t, seed, 5, useLowBusyRate)
+		leader := g.waitForLeader()
+		defer g.startLoad(20 * time.Millisecond)()
+		g.world.RunFor(12 * time.Second)
+		for index := range 500 { // The mean rate since the start is then above BusyLogRate.
+			g.submit(leader, fmt.Sprint("burst ", index, strings.Repeat(" ", 1000)))
+		}
+		g.world.RunFor(time.Second)
+		term, lastIndex := leader.hardState.Term, leader.log.last.index
+		g.waitUntil("append", time.Second, func() bool { return leader.log.last.index > lastIndex })
+		g.world.Pause(leader.name)
+		g.world.RunFor(650 * time.Millisecond)
+		g.world.Resume(leader.name)
+		if g.world.RunFor(2 * time.Second); leader.hardState.Term != term {
+			t.Fatalf("the term has changed from %d to %d", term, leader.hardState.Term)
+		}
+	})
+}
