@@ -1,4 +1,4 @@
-Commit e47890b has the code that this file describes. That code is not in the product.
+Commit e47890b has the code that this file describes. The product has a narrower form of it, for a busy leader only; see [the ledger's manual](../docs/ledger.md).
 
 # Replacing a hung leader in 0.4 s
 
