@@ -93,7 +93,7 @@ linters:
             - { pkg: github.com/fallowmere/hopgate/internal/gateway/routegroup, desc: only the source retries }
             - { pkg: github.com/fallowmere/hopgate/internal/gateway/source, desc: the two ends of a stream share only streamrules }
         row4:
-          files: ["!$test", "**/internal/{atomicfile,fileid,keys,ledger,monotonic,netdir,probe,storage,timeutil,transport}/**"]
+          files: ["!$test", "**/internal/{atomicfile,fileid,keys,ledger,loadmeter,monotonic,netdir,probe,storage,timeutil,transport}/**"]
           list-mode: lax
           allow:
             - github.com/fallowmere/hopgate/app$
@@ -105,6 +105,7 @@ linters:
             - github.com/fallowmere/hopgate/internal/jsontree
             - github.com/fallowmere/hopgate/internal/keys
             - github.com/fallowmere/hopgate/internal/ledger
+            - github.com/fallowmere/hopgate/internal/loadmeter
             - github.com/fallowmere/hopgate/internal/monotonic
             - github.com/fallowmere/hopgate/internal/netdir
             - github.com/fallowmere/hopgate/internal/probe

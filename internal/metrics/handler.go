@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/fallowmere/hopgate/internal/actor"
 	"github.com/fallowmere/hopgate/internal/ledger"
 	"github.com/fallowmere/hopgate/internal/stage"
 	"github.com/fallowmere/hopgate/internal/transport"
@@ -31,6 +32,7 @@ type Config struct {
 	// RunEvent runs callback on the replica's actor and waits for it. After an error it may still run.
 	RunEvent             func(ctx context.Context, callback func()) error
 	GetStatistics        func() transport.Statistics
+	GetLoad              func() actor.Load
 	GetCertificateExpiry func() time.Time
 }
 
@@ -93,6 +95,7 @@ func (c collector) Collect(series chan<- prometheus.Metric) {
 	output.emitReplica(taken.status)
 	output.emitStages(&taken.stages, taken.status.Leader)
 	output.emitTransport(c.GetStatistics())
+	output.emitLoad(c.GetLoad())
 	output.emitCertificateExpiry(c.GetCertificateExpiry())
 	if taken.registry != nil {
 		output.emitGauge("registry_revision", "Registry revision in force.", float64(taken.registry.Revision()))

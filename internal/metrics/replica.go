@@ -1,6 +1,7 @@
 package metrics
 
 import (
+	"github.com/fallowmere/hopgate/internal/actor"
 	"github.com/fallowmere/hopgate/internal/ledger"
 	"github.com/fallowmere/hopgate/internal/transport"
 )
@@ -55,4 +56,11 @@ func (e emitter) emitTransport(statistics transport.Statistics) {
 	e.emitCounter("transport_received_frames_total", "Frames received.", statistics.FramesReceived)
 	e.emitCounter("transport_received_bytes_total", "Bytes of the frames received.", statistics.BytesReceived)
 	e.emitCounter("transport_dropped_frames_total", "Frames dropped because their peer was unreachable or slow.", statistics.FramesDropped)
+}
+
+func (e emitter) emitLoad(load actor.Load) {
+	e.emitGauge("process_run_queue_ratio", "Time waited for a CPU divided by CPU time, in the last 10 s.", load.RunQueueRatio)
+	e.emitGauge("process_event_loop_busy_ratio", "Fraction of the last 10 s in which an event ran.", load.LoopBusyFraction)
+	e.emitGauge("machine_cpu_cores", "Cores that the process may use, or 0 if unknown.", load.Cores)
+	e.emitGauge("machine_cpu_utilization_ratio", "Fraction of those cores that was not idle in the last 10 s.", load.Utilization)
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/agent"
 	"github.com/fallowmere/hopgate/internal/agents"
 	"github.com/fallowmere/hopgate/internal/keys"
+	"github.com/fallowmere/hopgate/internal/loadmeter"
 	"github.com/fallowmere/hopgate/internal/metrics"
 	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/internal/probe"
@@ -66,6 +67,7 @@ type node struct {
 	signals       chan os.Signal
 	background    sync.WaitGroup
 	overhead      metrics.Overhead
+	loadMeter     loadmeter.Meter
 	// newest is the registry with the highest revision that the process has seen.
 	newest atomic.Pointer[registry.Registry]
 	// newestSaved is closed when the attempt to save the revisions of newest has ended. It is nil if none was necessary.
@@ -191,7 +193,7 @@ func (n *node) runRole(ctx context.Context) error {
 	defer cancel()
 	limits := chooseResources(n.newest.Load(), n.process)
 	n.signatures = signature.NewVerifier(limits.signatureCacheSize)
-	n.background.Go(func() { scaleThreads(ctx, limits.threadCount) })
+	n.background.Go(func() { followLoad(ctx, &n.loadMeter, limits.threadCount) })
 	n.background.Go(func() { manageMemory(ctx, limits.heapGrowthPercent) })
 	if n.process.Role == registry.RoleReplica {
 		return n.runReplica(ctx, limits)
@@ -225,7 +227,7 @@ func (n *node) startTransport(create func(actor.Environment) actor.Actor, onPart
 		ServeStatus: n.reports.serveStatus, StatusProtocol: probe.StatusProtocol,
 		Name: n.Name, ListenAddress: netdir.GetListenAddress(n.process.Address),
 		Credentials: n.credentials, Resolve: n.resolvePeer, GetGeneration: n.getGeneration, Logger: n.logger,
-		CoalescesWrites: n.process.Role == registry.RoleRelayer,
+		CoalescesWrites: n.process.Role == registry.RoleRelayer, LoadMeter: &n.loadMeter,
 	}, func(env actor.Environment) actor.Actor {
 		monitored := n.reports.createActor(offsetEnvironment{Environment: env, offset: &n.clockOffset}, create)
 		filtered := linkFilter{Actor: monitored, env: env, haltedLinks: &n.haltedLinks}

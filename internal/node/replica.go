@@ -137,7 +137,7 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) api.Server 
 	}
 	metricsConfig := metrics.Config{
 		Ledger: id, Replica: replica, Overhead: &n.overhead, RunEvent: n.runEvent,
-		GetStatistics: n.runtime.GetStatistics, GetCertificateExpiry: n.credentials.GetExpiry,
+		GetStatistics: n.runtime.GetStatistics, GetCertificateExpiry: n.credentials.GetExpiry, GetLoad: n.loadMeter.GetMeanLoad,
 	}
 	serveStatus := http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		var status ledger.Status

@@ -71,7 +71,7 @@ func (r *reporter) serveReport(ctx context.Context, client keys.Identity, stream
 		return
 	}
 	defer r.changeRunningCount(client.Name, -1)
-	report := probe.Report{Version: probe.Version, RulesVersion: registry.RulesVersion}
+	report := probe.Report{Version: probe.Version, RulesVersion: registry.RulesVersion, Load: r.node.loadMeter.GetMeanLoad()}
 	var startedAt time.Duration
 	group := netdir.MapReplicasToLedgers(current)[r.node.Name]
 	runEvent(func() {

@@ -4,9 +4,10 @@ import (
 	"context"
 	"os"
 	"runtime"
-	"syscall"
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/actor"
+	"github.com/fallowmere/hopgate/internal/loadmeter"
 	"github.com/fallowmere/hopgate/internal/timeutil"
 )
 
@@ -16,7 +17,7 @@ const (
 	coresPerThread = 0.35
 	// threadRetention is how long a process keeps threads that it does not need. Each change stops all threads.
 	threadRetention = 20 * time.Second
-	threadInterval  = time.Second
+	loadInterval    = time.Second
 )
 
 // defaultThreadCount is the Go runtime's choice, which respects the CPU affinity and the quota.
@@ -29,32 +30,26 @@ type threadScaler struct {
 	excessTime time.Duration
 }
 
-// updateCount takes the CPU time that the process has used during interval.
-func (s *threadScaler) updateCount(cpuTime, interval time.Duration) {
-	neededCount := min(max(1+int(cpuTime.Seconds()/interval.Seconds()/coresPerThread), s.minCount), s.maxCount)
+// updateCount takes the load during interval.
+func (s *threadScaler) updateCount(load actor.Load, interval time.Duration) {
+	neededCount := min(max(1+int(load.OwnCores/coresPerThread), s.minCount), s.maxCount)
 	if s.excessTime += interval; neededCount >= s.count || s.excessTime >= threadRetention {
 		s.count, s.excessTime = neededCount, 0
 	}
 }
 
-// scaleThreads sets GOMAXPROCS until ctx ends, unless the environment variable of that name fixes it.
-func scaleThreads(ctx context.Context, minCount int) {
-	if os.Getenv("GOMAXPROCS") != "" {
-		return
-	}
+// followLoad runs the measurements of meter until ctx ends. It adapts GOMAXPROCS to them, unless the environment
+// variable of that name fixes it.
+func followLoad(ctx context.Context, meter *loadmeter.Meter, minCount int) {
+	isFixed := os.Getenv("GOMAXPROCS") != ""
 	scaler := threadScaler{count: min(minCount, defaultThreadCount), minCount: minCount, maxCount: defaultThreadCount}
-	for {
-		runtime.GOMAXPROCS(scaler.count)
-		startTime, startCPUTime := time.Now(), readCPUTime()
-		if !timeutil.Sleep(ctx, threadInterval) {
+	for meter.Measure(); ; scaler.updateCount(meter.GetLoad(), loadInterval) {
+		if !isFixed {
+			runtime.GOMAXPROCS(scaler.count)
+		}
+		if !timeutil.Sleep(ctx, loadInterval) {
 			return
 		}
-		scaler.updateCount(readCPUTime()-startCPUTime, time.Since(startTime))
+		meter.Measure()
 	}
-}
-
-func readCPUTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

@@ -6,6 +6,7 @@ package probe
 import (
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/actor"
 	"github.com/fallowmere/hopgate/internal/ledger"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -33,6 +34,8 @@ type Report struct {
 	IsDiskFull bool `json:"disk_full,omitempty"`
 	// RulesVersion is as in Status.
 	RulesVersion uint32 `json:"rules_version,omitempty"`
+	// Load is the mean of the last 10 s. It is zero in the report of an earlier release.
+	Load actor.Load `json:"load,omitzero"`
 	// Replica is zero for an agent.
 	Replica Replica `json:"replica,omitzero"`
 }

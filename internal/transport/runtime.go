@@ -20,6 +20,7 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/actor"
 	"github.com/fallowmere/hopgate/internal/keys"
+	"github.com/fallowmere/hopgate/internal/loadmeter"
 	"github.com/fallowmere/hopgate/internal/monotonic"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -57,6 +58,9 @@ type Config struct {
 	// events, so that a process that falls behind makes fewer and larger writes. It suits an actor with only short
 	// events and no offloaded work. Any other actor's frames would wait for those (journal/runtime-port.md).
 	CoalescesWrites bool
+	// LoadMeter gets the duration of each event, and answers Environment.GetLoad. The caller runs its measurements.
+	// It is optional.
+	LoadMeter *loadmeter.Meter
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 	// IdleTimeout is the least time without frames after which a connection is closed, with no
@@ -121,6 +125,7 @@ func Start(config Config, create func(actor.Environment) actor.Actor) (*Runtime,
 		return nil, err
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.LoadMeter = cmp.Or(config.LoadMeter, &loadmeter.Meter{})
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, defaultIdleTimeout)
 	alarm, err := newAlarm()
 	if err != nil {
@@ -217,8 +222,7 @@ func (r *Runtime) stop() {
 
 // runEvent runs handle under the mutex and sends its frames, unless the runtime has stopped.
 func (r *Runtime) runEvent(handle func()) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+	defer r.endEvent(r.beginEvent())
 	if r.isStopped {
 		return
 	}
@@ -227,6 +231,17 @@ func (r *Runtime) runEvent(handle func()) {
 		r.flushPeers()
 		r.armAlarm()
 	}
+}
+
+// beginEvent takes the mutex, and returns the argument of endEvent.
+func (r *Runtime) beginEvent() (startTime time.Duration) {
+	r.mutex.Lock()
+	return r.getElapsed()
+}
+
+func (r *Runtime) endEvent(startTime time.Duration) {
+	r.config.LoadMeter.AddLoopBusyTime(r.getElapsed() - startTime)
+	r.mutex.Unlock()
 }
 
 // runInputEvent is runEvent for the frames of a connection.
@@ -238,11 +253,11 @@ func (r *Runtime) runInputEvent(handle func()) {
 		})
 		return
 	}
-	r.mutex.Lock()
+	startTime := r.beginEvent()
 	if !r.isStopped {
 		handle()
 	}
-	r.mutex.Unlock()
+	r.endEvent(startTime)
 	// The connections that are ready run their events now. The first goroutine to return flushes for all.
 	runtime.Gosched()
 	r.runEvent(r.runImmediateTimers)
@@ -254,6 +269,7 @@ type environment struct{ runtime *Runtime }
 func (e environment) Name() string                 { return e.runtime.config.Name }
 func (e environment) Now() time.Time               { return time.Now().Round(0) }
 func (e environment) Elapsed() time.Duration       { return e.runtime.getElapsed() }
+func (e environment) GetLoad() actor.Load          { return e.runtime.config.LoadMeter.GetLoad() }
 func (e environment) Random() *rand.Rand           { return e.runtime.random }
 func (e environment) Logger() *slog.Logger         { return e.runtime.config.Logger }
 func (e environment) Send(to string, frame []byte) { e.SendParts(to, frame, nil) }

@@ -15,6 +15,7 @@ type process struct {
 	current      *incarnation // nil while the process is down
 	links        []link       // outbound, by the receiver's index
 	clockOffset  time.Duration
+	load         actor.Load
 	isPoweredOff bool
 	failure      error
 }
@@ -111,6 +112,9 @@ func (w *World) SetClockOffset(name string, offset time.Duration) {
 	w.getProcess(name).clockOffset = offset
 }
 
+// SetLoad sets the result of GetLoad in the process name, which is zero by default. It survives restarts.
+func (w *World) SetLoad(name string, load actor.Load) { w.getProcess(name).load = load }
+
 // Post schedules callback as an event of the process name at the current time. It returns false
 // if the process is down.
 func (w *World) Post(name string, callback func()) bool {
@@ -124,6 +128,7 @@ func (w *World) Post(name string, callback func()) bool {
 func (i *incarnation) Name() string           { return i.name }
 func (i *incarnation) Now() time.Time         { return StartTime.Add(i.world.elapsed + i.clockOffset) }
 func (i *incarnation) Elapsed() time.Duration { return i.world.elapsed - i.startTime }
+func (i *incarnation) GetLoad() actor.Load    { return i.load }
 func (i *incarnation) Random() *rand.Rand     { return i.random }
 func (i *incarnation) Logger() *slog.Logger   { return i.logger }
 
