@@ -54,7 +54,7 @@ type Ledger struct {
 	BlockInterval ir.Duration `json:"block_interval_ms,omitempty"`
 	// Validators names the key set whose members are the ledger's replicas.
 	Validators string `json:"validators"`
-	// Relayers serve the ledger's outbound links: the primary, then the standbys.
+	// Relayers serve the ledger's outbound links: the primary of each shard of them, then the standby of all.
 	Relayers []string `json:"relayers"`
 	// Paused delays all traffic into the ledger and keeps new paths away from it.
 	Paused bool `json:"paused,omitempty"`

@@ -21,6 +21,9 @@ type Profile struct {
 	Validators *KeySet
 	// KeySets maps the protocol's roles to their key sets.
 	KeySets map[string]*KeySet
+
+	// outboundIndex is the profile's index in the result of GetOutbound.
+	outboundIndex int
 }
 
 // GetThreshold returns the signatures that the profile's strongest key set requires now.

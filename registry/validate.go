@@ -166,6 +166,7 @@ func (r *Registry) addLink(link *Link) error {
 			}
 		}
 		profile := r.addProfile(link, direction)
+		profile.outboundIndex = len(r.GetOutbound(profile.From.ID))
 		r.outbound.set(profile.From.ID, append(r.GetOutbound(profile.From.ID), profile))
 	}
 	return CheckName(link.Protocol)

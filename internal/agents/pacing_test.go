@@ -58,14 +58,19 @@ func TestStandbyLeavesAPacedBacklogToThePrimary(t *testing.T) {
 }
 
 // isDelivery reports whether frame submits a batch of the fixture's link.
-func isDelivery(frame []byte) bool {
+func isDelivery(frame []byte) bool { return getDeliveryLink(frame) == linkID }
+
+// getDeliveryLink returns the link of the delivery that frame submits, or 0.
+func getDeliveryLink(frame []byte) ir.LinkID {
 	request, err := clientwire.DecodeRequest(frame)
 	if err != nil || clientwire.Kind(frame[0]) != clientwire.KindSubmit {
-		return false
+		return 0
 	}
 	transaction, _ := ir.DecodeTransaction(request.Payload)
-	delivery, ok := transaction.(*ir.Delivery)
-	return ok && delivery.Link == linkID
+	if delivery, ok := transaction.(*ir.Delivery); ok {
+		return delivery.Link
+	}
+	return 0
 }
 
 func TestBatchesBehindADelayedOneAreNotLogged(t *testing.T) {

@@ -119,7 +119,7 @@ func drawTarget(random *rand.Rand, action Action, profile *registry.Profile) Tar
 
 // listAgents returns the sorted names of the processes that serve a link.
 func listAgents(profile *registry.Profile) []string {
-	agents := slices.Clone(profile.From.Relayers)
+	agents := slices.Clone(profile.GetRelayers())
 	for _, keySet := range profile.KeySets {
 		agents = append(agents, keySet.Members...)
 	}

@@ -54,6 +54,6 @@ func (a avoidance) describeAvoidance(profile *registry.Profile, finding *Finding
 	if delay >= minDegradedDelay {
 		finding.Condition = Degraded
 		finding.Remedy = fmt.Sprintf("check the link's rate limit, and the bandwidth and CPU of %s and of %s",
-			profile.To.Name, formatNames(profile.From.Relayers))
+			profile.To.Name, formatNames(profile.GetRelayers()))
 	}
 }

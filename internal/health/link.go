@@ -110,7 +110,7 @@ func describeLateRelay(profile *registry.Profile, isAccepted bool) *Problem {
 		reason = "the receiver has accepted them, but its cursor has not come back"
 	}
 	problem := newProblem(CauseRelayLate, "%s", reason)
-	problem.Remedy = "if the count does not fall, check the CPU and the logs of " + formatNames(profile.From.Relayers)
+	problem.Remedy = "if the count does not fall, check the CPU and the logs of " + formatNames(profile.GetRelayers())
 	return problem
 }
 
@@ -119,7 +119,7 @@ func describeLateRelay(profile *registry.Profile, isAccepted bool) *Problem {
 func (d *diagnosis) findAgentFault(profile *registry.Profile, isStalled bool) *Problem {
 	var peers []string
 	if isStalled {
-		peers = slices.Concat(d.listMembers(profile.From), d.listMembers(profile.To), profile.From.Relayers)
+		peers = slices.Concat(d.listMembers(profile.From), d.listMembers(profile.To), profile.GetRelayers())
 	}
 	checkGroup := func(role string, members []string, requiredCount int) *Problem {
 		var first *Problem
@@ -136,7 +136,7 @@ func (d *diagnosis) findAgentFault(profile *registry.Profile, isStalled bool) *P
 		return first.addPrefix("the link needs %d of its %d %ss and has %d: ",
 			requiredCount, len(members), role, workingCount)
 	}
-	problem := checkGroup(registry.RoleRelayer, profile.From.Relayers, 1)
+	problem := checkGroup(registry.RoleRelayer, profile.GetRelayers(), 1)
 	for _, role := range slices.Sorted(maps.Keys(profile.KeySets)) {
 		keySet := profile.KeySets[role]
 		problem = cmp.Or(problem, checkGroup(role, keySet.Members, keySet.GetEpoch(keySet.Active).Threshold))
@@ -146,7 +146,7 @@ func (d *diagnosis) findAgentFault(profile *registry.Profile, isStalled bool) *P
 
 // findRelayerFailure returns the lasting error that one of the link's relayers reports, or nil.
 func (d *diagnosis) findRelayerFailure(profile *registry.Profile) *Problem {
-	for _, name := range profile.From.Relayers {
+	for _, name := range profile.GetRelayers() {
 		if failure := d.findLinkFailure(profile, name); failure != nil {
 			return describeRelayerFailure(profile, name, *failure)
 		}

@@ -9,14 +9,35 @@ import (
 
 // Topics of a ledger's publications.
 const (
-	// TopicBatches lists all of a block's batches, with the bodies of those that can be delivered at once.
-	// The list is empty if the checkpoint is published only for the ledger's witnesses.
+	// TopicBatches lists a block's batches on the links of the first relayer shard, with the bodies of those that can
+	// be delivered at once. The list may be empty, because the ledger's witnesses need the checkpoint too.
 	TopicBatches statemachine.Topic = 1 + iota
 	// TopicWindowed lists, without bodies, the batches on links that have a challenge window.
 	TopicWindowed
 	// TopicWindowedDeferred has the data of TopicWindowed.
 	TopicWindowedDeferred = statemachine.FirstDeferredTopic
+	// shardTopicBase plus the index of any further shard is the TopicBatches of that shard.
+	shardTopicBase = statemachine.FirstDeferredTopic - registry.MaxRelayerShards
 )
+
+// GetBatchTopic returns the topic with the batches of a relayer shard.
+func GetBatchTopic(shard int) statemachine.Topic {
+	if shard == 0 {
+		return TopicBatches
+	}
+	return shardTopicBase + statemachine.Topic(shard)
+}
+
+// isOnTopic reports whether topic lists the batches of the link with profile, which may be nil.
+func isOnTopic(profile *registry.Profile, topic statemachine.Topic) bool {
+	switch {
+	case profile == nil:
+		return topic == TopicBatches
+	case topic == TopicWindowed || topic == TopicWindowedDeferred:
+		return profile.Link.ChallengeWindow > 0
+	}
+	return topic == GetBatchTopic(profile.GetRelayerShard())
+}
 
 // maxPublishedBytes bounds the bodies in a publication. Subscribers read the others from the outbox.
 const maxPublishedBytes = 8 << 20
@@ -39,18 +60,20 @@ type Publication struct {
 
 // Publish returns the data on topic for a block's sealed deliveries, or nil if there is none.
 func Publish(current *registry.Registry, topic statemachine.Topic, deliveries []*ir.Delivery) []byte {
-	capacity := 16
-	for index := 0; topic == TopicBatches && index < len(deliveries); index++ {
-		capacity += 16 + deliveries[index].GetMaxSize()
+	capacity, isBatchTopic := 16, topic == TopicBatches || topic > shardTopicBase && !topic.IsDeferred()
+	for _, delivery := range deliveries {
+		if isBatchTopic && isOnTopic(current.GetProfile(delivery.Link), topic) {
+			capacity += 16 + delivery.GetMaxSize()
+		}
 	}
 	data := wire.AppendUint(append(make([]byte, 0, min(capacity, maxPublishedBytes)), Version), current.Revision())
 	headerSize := len(data)
 	for _, delivery := range deliveries {
 		profile := current.GetProfile(delivery.Link)
-		hasWindow := profile != nil && profile.Link.ChallengeWindow > 0
-		if topic != TopicBatches && (topic != TopicWindowed && topic != TopicWindowedDeferred || !hasWindow) {
+		if !isOnTopic(profile, topic) {
 			continue
 		}
+		hasWindow := profile != nil && profile.Link.ChallengeWindow > 0
 		hasBody := !hasWindow && len(data)+len(delivery.Body) <= maxPublishedBytes
 		if data = wire.AppendUint(wire.AppendUint(data, delivery.Link), delivery.Sequence); hasBody {
 			data = delivery.AppendWithLength(data)
@@ -58,7 +81,7 @@ func Publish(current *registry.Registry, topic statemachine.Topic, deliveries []
 			data = wire.AppendBytes(data, "")
 		}
 	}
-	if len(data) == headerSize && topic != TopicBatches {
+	if len(data) == headerSize && !isBatchTopic {
 		return nil
 	}
 	return data

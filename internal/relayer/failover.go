@@ -47,7 +47,7 @@ type failover struct {
 
 // checkLag reports whether the link advances too slowly, and then restarts the timeout.
 func (l *link) checkLag(hasAdvanced bool, now time.Duration) bool {
-	timeout := time.Duration(l.sender.rank) * lagTimeout
+	timeout := time.Duration(l.rank) * lagTimeout
 	if l.base >= l.lagSequence {
 		// The admission of a batch may wait for its claim's finality and window.
 		l.lagSequence, l.lagDeadline = l.next, now+timeout
@@ -86,7 +86,7 @@ func (l *link) watchProgress(hasAdvanced bool) {
 	isBehind, now := l.base < l.next, l.host.Env.Elapsed()
 	l.isStalled = isBehind && l.wasBehind && !hasAdvanced
 	l.wasBehind = isBehind
-	isOverdue := l.isStalled && len(l.entries) > 0 && l.entries[0].isReady && now-l.readyAt >= time.Duration(l.sender.rank)*takeoverDelay
+	isOverdue := l.isStalled && len(l.entries) > 0 && l.entries[0].isReady && now-l.readyAt >= time.Duration(l.rank)*takeoverDelay
 	if isLagging := l.checkLag(hasAdvanced, now); !l.isServed() || !isOverdue && !isLagging {
 		return
 	}
@@ -102,14 +102,14 @@ func (l *link) watchProgress(hasAdvanced bool) {
 // tells the standbys to, because one that always wins the race sees no contention itself.
 func (l *link) handleContention() {
 	now := l.host.Env.Elapsed()
-	if l.sender.rank > 0 {
+	if l.rank > 0 {
 		l.handleYieldNotice() // A slow primary wins a race now and then too.
 		return
 	}
 	if now >= l.nextNoticeAt {
 		l.nextNoticeAt = now + noticeInterval
 		frame := wire.AppendUint(agent.StartFrame(agent.FrameYield), l.id)
-		for _, standby := range l.profile.From.Relayers[1:] {
+		for _, standby := range l.profile.GetRelayers()[1:] {
 			l.host.Env.Send(standby, frame)
 		}
 		l.requestPoll()

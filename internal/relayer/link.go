@@ -33,6 +33,8 @@ type link struct {
 	sender   *sender
 	receiver *receiver
 	source   agent.Source
+	// rank is the result of relayer.getRank.
+	rank int
 	// isActive is false for a standby that only watches the link.
 	isActive bool
 
@@ -61,7 +63,7 @@ type link struct {
 	release
 }
 
-func (l *link) isServed() bool { return l.sender.rank >= 0 && !l.profile.Link.Removed }
+func (l *link) isServed() bool { return l.rank >= 0 && !l.profile.Link.Removed }
 
 func (l *link) setActive(isActive bool) {
 	l.clearQueue()

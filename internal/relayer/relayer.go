@@ -9,6 +9,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/agent"
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 // tickInterval is the time between polls of the outboxes, and of the receivers of batches in flight.
@@ -36,27 +37,32 @@ func Install(host *agent.Host, sources map[string]agent.Source) {
 
 func (r *relayer) applyRegistry() {
 	for _, record := range r.host.Registry().Records().Ledgers {
-		rank := slices.Index(record.Relayers, r.host.Env.Name())
+		isListed := slices.Contains(record.Relayers, r.host.Env.Name())
 		index := slices.IndexFunc(r.senders, func(served *sender) bool { return served.ledger.ID == record.ID })
-		if index < 0 && rank < 0 {
+		if index < 0 && !isListed {
 			continue
 		}
 		if index < 0 {
 			index, r.senders = len(r.senders), append(r.senders, newSender(r, record.ID))
 		}
-		r.senders[index].setRank(rank)
+		r.senders[index].applyRecord(&record)
 		// Connecting now keeps the search for a leader out of the first delivery.
 		for _, profile := range r.host.Registry().GetOutbound(record.ID) {
-			if rank >= 0 && !profile.Link.Removed {
+			if r.getRank(profile) >= 0 && !profile.Link.Removed {
 				r.getReceiver(profile.To.ID).ledger.FetchRevision()
 			}
 		}
 	}
 }
 
+// getRank returns 0 if the relayer is the primary of the link with profile, 1 if it is the standby, and otherwise -1.
+func (r *relayer) getRank(profile *registry.Profile) int {
+	return slices.Index(profile.GetRelayers(), r.host.Env.Name())
+}
+
 func (r *relayer) handleYield(from string, reader *wire.Reader) {
 	contested := r.links[ir.LinkID(reader.Uint32())]
-	if reader.Finish() == nil && contested != nil && contested.sender.rank > 0 && from == contested.profile.From.Relayers[0] {
+	if reader.Finish() == nil && contested != nil && contested.rank > 0 && from == contested.profile.GetRelayers()[0] {
 		contested.handleYieldNotice()
 	}
 }

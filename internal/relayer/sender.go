@@ -7,6 +7,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/agent"
 	"github.com/fallowmere/hopgate/internal/linkquery"
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 const (
@@ -23,10 +24,12 @@ type sender struct {
 	relayer *relayer
 	ledger  *agent.Ledger
 	// rank is the relayer's index in the ledger's Relayers, or -1 if it is no longer listed.
-	rank  int
+	rank int
+	// shard is the shard of the links whose primary the relayer is, or -1.
+	shard int
 	links []*link
-	// unsubscribe is nil without a subscription.
-	unsubscribe func()
+	// unsubscribe is by shard, and nil without a subscription.
+	unsubscribe [registry.MaxRelayerShards]func()
 	// hasListing is set once the outboxes were listed: an unknown link's outbox was empty then.
 	hasListing, isListing bool
 	tickCount             int
@@ -41,7 +44,7 @@ type sender struct {
 }
 
 func newSender(r *relayer, id ir.LedgerID) *sender {
-	created := &sender{relayer: r, ledger: r.host.Connect(id), rank: -1}
+	created := &sender{relayer: r, ledger: r.host.Connect(id), rank: -1, shard: -1}
 	created.witnessFeed = newWitnessFeed(r, created.ledger)
 	created.restoreFeed = restoreFeed{host: r.host, restored: created.ledger}
 	created.ledger.WatchLeader(func() { created.witnessFeed.resubmit(created.ledger) })
@@ -60,32 +63,43 @@ func (s *sender) getFinalityDelay() time.Duration {
 	return s.relayer.host.Registry().GetLedger(s.ledger.ID).FinalityDelay.Std()
 }
 
-// setRank applies a new registry.
-func (s *sender) setRank(rank int) {
-	hasChanged := rank != s.rank
-	s.rank = rank
+// applyRecord applies the ledger's record in a new registry.
+func (s *sender) applyRecord(record *registry.Ledger) {
+	name := s.relayer.host.Env.Name()
+	s.rank, s.shard = slices.Index(record.Relayers, name), slices.Index(record.GetPrimaryRelayers(), name)
 	for _, served := range s.links {
 		served.profile = s.relayer.host.Registry().GetProfile(served.id)
-		if hasChanged || !served.isServed() {
-			served.setActive(rank == 0 && served.isServed())
+		previousRank := served.rank
+		if served.rank = s.relayer.getRank(served.profile); served.rank != previousRank || !served.isServed() {
+			served.setActive(served.rank == 0 && served.isServed())
 		}
 	}
 	s.updateSubscription()
 }
 
-// updateSubscription subscribes the primary, and a standby that has taken over a link.
+// updateSubscription subscribes a primary to its shard, and a standby to the shards in which it has taken over a link.
 func (s *sender) updateSubscription() {
-	isNeeded := s.rank == 0 || slices.ContainsFunc(s.links, func(served *link) bool { return served.isActive })
-	switch {
-	case isNeeded && s.unsubscribe == nil:
-		s.unsubscribe = s.ledger.Subscribe(linkquery.TopicBatches, s.handlePublication)
-	case !isNeeded && s.unsubscribe != nil:
-		s.unsubscribe()
-		s.unsubscribe = nil
+	var isNeeded [registry.MaxRelayerShards]bool
+	if s.shard >= 0 {
+		isNeeded[s.shard] = true
+	}
+	for _, served := range s.links {
+		if served.isActive {
+			isNeeded[served.profile.GetRelayerShard()] = true
+		}
+	}
+	for shard, unsubscribe := range s.unsubscribe {
+		switch {
+		case isNeeded[shard] && unsubscribe == nil:
+			s.unsubscribe[shard] = s.ledger.Subscribe(linkquery.GetBatchTopic(shard), s.handlePublication)
+		case !isNeeded[shard] && unsubscribe != nil:
+			unsubscribe()
+			s.unsubscribe[shard] = nil
+		}
 	}
 }
 
-// getLink returns the state of an outbound link, or nil if the relayer cannot serve it yet.
+// getLink returns the state of an outbound link, or nil if the relayer does not or cannot serve it.
 func (s *sender) getLink(id ir.LinkID) (served *link, isNew bool) {
 	r := s.relayer
 	served = r.links[id]
@@ -93,7 +107,7 @@ func (s *sender) getLink(id ir.LinkID) (served *link, isNew bool) {
 		return served, false
 	}
 	profile := r.host.Registry().GetProfile(id)
-	if profile == nil || profile.From.ID != s.ledger.ID || r.sources[profile.Link.Protocol] == nil {
+	if profile == nil || profile.From.ID != s.ledger.ID || r.sources[profile.Link.Protocol] == nil || r.getRank(profile) < 0 {
 		return nil, false
 	}
 	served = &link{
@@ -103,9 +117,10 @@ func (s *sender) getLink(id ir.LinkID) (served *link, isNew bool) {
 		sender:   s,
 		receiver: r.getReceiver(profile.To.ID),
 		source:   r.sources[profile.Link.Protocol],
+		rank:     r.getRank(profile),
 		window:   maxWindow,
 	}
-	served.isActive = s.rank == 0 && served.isServed()
+	served.isActive = served.rank == 0 && served.isServed()
 	r.links[id], s.links, served.receiver.links = served, append(s.links, served), append(served.receiver.links, served)
 	return served, true
 }
@@ -133,11 +148,11 @@ func (s *sender) handleTick() {
 	}
 	// The primary polls only for a missed publication.
 	s.tickCount++
-	if s.rank > 0 || s.tickCount%2 == 0 {
+	if s.shard < 0 || s.tickCount%2 == 0 {
 		s.listOutboxes()
 		s.restoreFeed.pollPendingSources()
 	}
-	if s.tickCount%standbyHeadTickCount == 0 || s.rank == 0 && s.tickCount%primaryHeadTickCount == 0 {
+	if s.tickCount%standbyHeadTickCount == 0 || s.shard >= 0 && s.tickCount%primaryHeadTickCount == 0 {
 		s.witnessFeed.pollHead()
 	}
 }

@@ -49,8 +49,14 @@ func (f *witnessFeed) addPublication(publication linkquery.Publication) {
 	f.submitToAll()
 }
 
-func (f *witnessFeed) listNeighbours() []ir.LedgerID {
-	return f.relayer.host.Registry().ListNeighbours(f.ledger.ID)
+// listNeighbours returns the receivers of the links that the relayer serves.
+func (f *witnessFeed) listNeighbours() (neighbours []ir.LedgerID) {
+	for _, profile := range f.relayer.host.Registry().GetOutbound(f.ledger.ID) {
+		if !profile.Link.Removed && f.relayer.getRank(profile) >= 0 && !slices.Contains(neighbours, profile.To.ID) {
+			neighbours = append(neighbours, profile.To.ID)
+		}
+	}
+	return neighbours
 }
 
 func (f *witnessFeed) submitToAll() {

@@ -26,6 +26,9 @@ func (o *Operator) Extend(ctx context.Context, ledgers []topology.Ledger, links 
 	}
 	var names []string
 	for index := range added.Ledgers {
+		if o.current.GetLedger(added.Ledgers[index].ID) != nil {
+			continue // The ledger only gets a further relayer.
+		}
 		added.Ledgers[index].RulesVersion = o.current.Records().Ledgers[0].RulesVersion
 		names = append(names, "ledger "+added.Ledgers[index].Name)
 	}
@@ -74,7 +77,8 @@ func (o *Operator) listUnstartedProcesses(ctx context.Context, links []registry.
 // listLinkProcesses returns the names of the replicas, relayers and signers of both directions of link.
 func listLinkProcesses(current *registry.Registry, link registry.Link) (names []string) {
 	for direction, sender := range link.Between {
-		names = slices.Concat(names, current.GetValidators(sender).Members, current.GetLedger(sender).Relayers)
+		relayers := current.GetProfile(link.ID + ir.LinkID(direction)).GetRelayers()
+		names = slices.Concat(names, current.GetValidators(sender).Members, relayers)
 		for _, keySet := range link.KeySets[direction] {
 			names = append(names, current.GetKeySet(keySet).Members...)
 		}

@@ -46,8 +46,11 @@ func placeAddedProcesses(existing, added *registry.Records, options Options) err
 		chosen[process.Name] = hostsByName[process.Host]
 	}
 	if hostsByName[LocalHost] == nil {
+		unchanged := slices.DeleteFunc(slices.Clone(existing.Ledgers), func(ledger registry.Ledger) bool {
+			return slices.ContainsFunc(added.Ledgers, func(changed registry.Ledger) bool { return changed.ID == ledger.ID })
+		})
 		if err := chooseHosts(&registry.Records{
-			Ledgers:   slices.Concat(existing.Ledgers, added.Ledgers),
+			Ledgers:   slices.Concat(unchanged, added.Ledgers),
 			Links:     slices.Concat(existing.Links, added.Links),
 			KeySets:   slices.Concat(existing.KeySets, added.KeySets),
 			Processes: slices.Concat(existing.Processes, added.Processes),

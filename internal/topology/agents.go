@@ -96,8 +96,11 @@ func (a *agents) loadAgents(current *registry.Registry) {
 	}
 	for _, ledger := range current.Records().Ledgers {
 		outbound := current.GetOutbound(ledger.ID)
-		a.loads[ledger.Relayers[0]] += ledgerLoad + len(outbound)
+		for _, primary := range ledger.GetPrimaryRelayers() {
+			a.loads[primary] += ledgerLoad
+		}
 		for _, profile := range outbound {
+			a.loads[profile.GetRelayers()[0]]++
 			for role, keySet := range profile.KeySets {
 				pool := signerPool{
 					role:    role,
@@ -149,7 +152,7 @@ func (b *builder) assignRelayers() {
 	}
 	for _, id := range sortByCount(loads) {
 		ledger := &ledgers[id-ledgers[0].ID]
-		if hubs[id] {
+		if hubs[id] || linkCounts[id] > registry.LinksPerRelayer {
 			ledger.Relayers = []string{b.addRelayer(), chooseLeastLoaded(shared, standbyLoads, loads[id])}
 			continue
 		}
@@ -157,6 +160,33 @@ func (b *builder) assignRelayers() {
 		primary := chooseLeastLoaded(shared, b.loads, loads[id])
 		ledger.Relayers = slices.Compact([]string{primary, shared[(slices.Index(shared, primary)+1)%len(shared)]})
 	}
+}
+
+// addRelayerShards gives each ledger whose links have outgrown its primary relayers more of them. It returns the
+// changed records of the ledgers of current, which is nil for a new network.
+func (b *builder) addRelayerShards(current *registry.Registry) (changed []registry.Ledger) {
+	linkCounts := CountLinks(b.added.Links)
+	addShards := func(ledger *registry.Ledger, linkCount int) (isChanged bool) {
+		for len(ledger.GetPrimaryRelayers()) < registry.CountRelayerShards(linkCount) {
+			index := len(ledger.GetPrimaryRelayers())
+			ledger.Relayers, isChanged = slices.Insert(slices.Clone(ledger.Relayers), index, b.addRelayer()), true
+		}
+		return isChanged
+	}
+	for index := range b.added.Ledgers {
+		addShards(&b.added.Ledgers[index], linkCounts[b.added.Ledgers[index].ID])
+	}
+	if current == nil {
+		return nil
+	}
+	for _, ledger := range current.Records().Ledgers {
+		// Before rules version 4, a leader or a relayer may be of a release that knows no shards.
+		if count := linkCounts[ledger.ID]; count > 0 && ledger.HasRulesV4() &&
+			addShards(&ledger, len(current.GetOutbound(ledger.ID))+count) {
+			changed = append(changed, ledger)
+		}
+	}
+	return changed
 }
 
 // getPools returns the pool of each role of the new link at index.
@@ -250,8 +280,7 @@ func (b *builder) assignSigners(topology *Topology) {
 func FindHubProcesses(current *registry.Registry) map[string]bool {
 	names := map[string]bool{}
 	for id := range FindHubs(current.Records()) {
-		relayers := current.GetLedger(id).Relayers
-		for _, name := range slices.Concat(current.GetValidators(id).Members, relayers[:min(len(relayers), 1)]) {
+		for _, name := range slices.Concat(current.GetValidators(id).Members, current.GetLedger(id).GetPrimaryRelayers()) {
 			names[name] = true
 		}
 	}

@@ -54,7 +54,7 @@ type Network struct {
 
 // Extension is what a revision adds to a running network.
 type Extension struct {
-	// Records holds only the new records. Its links are pending.
+	// Records holds the new records, and those of the ledgers that get a further relayer. Its links are pending.
 	Records registry.Records
 	// ProcessKeys has a keyring for every process in Records.
 	ProcessKeys map[string]signature.Keyring
@@ -237,6 +237,7 @@ func (b *builder) assignAgents(topology *Topology, current *registry.Registry) e
 		b.assignExistingRelayers(current)
 	}
 	b.assignSigners(topology)
+	b.added.Ledgers = append(b.added.Ledgers, b.addRelayerShards(current)...)
 	return b.randomError
 }
 

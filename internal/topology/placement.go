@@ -40,17 +40,16 @@ func NewQuorumGroup(keySet *registry.KeySet, epoch uint32) QuorumGroup {
 	return QuorumGroup{Name: keySet.Name, Members: keySet.Members, Tolerance: tolerance}
 }
 
-// ListQuorumGroups returns the key sets and each ledger's relayers.
+// ListQuorumGroups returns the key sets and the relayers of each shard of each ledger's links.
 func ListQuorumGroups(records *registry.Records) (groups []QuorumGroup) {
 	for _, keySet := range records.KeySets {
 		groups = append(groups, NewQuorumGroup(&keySet, keySet.Active))
 	}
 	for _, ledger := range records.Ledgers {
-		groups = append(groups, QuorumGroup{
-			Name:      "the relayers of " + ledger.Name,
-			Members:   ledger.Relayers,
-			Tolerance: len(ledger.Relayers) - 1,
-		})
+		for shard := range ledger.GetPrimaryRelayers() {
+			members := ledger.GetShardRelayers(shard)
+			groups = append(groups, QuorumGroup{Name: "the relayers of " + ledger.Name, Members: members, Tolerance: len(members) - 1})
+		}
 	}
 	return groups
 }
@@ -73,7 +72,10 @@ func estimateLoads(records *registry.Records) map[string]float64 {
 			loads[replica] = load
 		}
 		loads[members[ledger.Validators][0]] *= leaderFactor
-		loads[ledger.Relayers[0]] += relayerLoadShare * load
+		primaries := ledger.GetPrimaryRelayers()
+		for _, primary := range primaries {
+			loads[primary] += relayerLoadShare * load / float64(len(primaries))
+		}
 	}
 	for _, link := range records.Links {
 		for _, keySets := range link.KeySets {
