@@ -9,7 +9,7 @@ linters:
       # The rows are those of docs/architecture.md. Rows 1 to 5 list what they may import, so a new package needs a row.
       rules:
         row1:
-          files: ["!$test", "**/{app,event,ir,merkle,registry,signature}/*.go", "**/internal/{actor,arena,jsontree,share,stage,statemachine,wire}/*.go"]
+          files: ["!$test", "**/{app,event,ir,merkle,registry,signature}/*.go", "**/internal/{actor,arena,jsontree,share,shorthash,stage,statemachine,wire}/*.go"]
           list-mode: lax
           allow:
             - github.com/fallowmere/hopgate/app$
@@ -18,6 +18,7 @@ linters:
             - github.com/fallowmere/hopgate/internal/arena
             - github.com/fallowmere/hopgate/internal/jsontree
             - github.com/fallowmere/hopgate/internal/share
+            - github.com/fallowmere/hopgate/internal/shorthash
             - github.com/fallowmere/hopgate/internal/stage
             - github.com/fallowmere/hopgate/internal/statemachine
             - github.com/fallowmere/hopgate/internal/wire
@@ -37,6 +38,7 @@ linters:
             - github.com/fallowmere/hopgate/internal/arena
             - github.com/fallowmere/hopgate/internal/jsontree
             - github.com/fallowmere/hopgate/internal/share
+            - github.com/fallowmere/hopgate/internal/shorthash
             - github.com/fallowmere/hopgate/internal/stage
             - github.com/fallowmere/hopgate/internal/statemachine
             - github.com/fallowmere/hopgate/internal/wire
@@ -66,6 +68,7 @@ linters:
             - github.com/fallowmere/hopgate/internal/outcomelog
             - github.com/fallowmere/hopgate/internal/routing
             - github.com/fallowmere/hopgate/internal/share
+            - github.com/fallowmere/hopgate/internal/shorthash
             - github.com/fallowmere/hopgate/internal/stage
             - github.com/fallowmere/hopgate/internal/statemachine
             - github.com/fallowmere/hopgate/internal/wire
@@ -110,6 +113,7 @@ linters:
             - github.com/fallowmere/hopgate/internal/netdir
             - github.com/fallowmere/hopgate/internal/probe
             - github.com/fallowmere/hopgate/internal/share
+            - github.com/fallowmere/hopgate/internal/shorthash
             - github.com/fallowmere/hopgate/internal/stage
             - github.com/fallowmere/hopgate/internal/statemachine
             - github.com/fallowmere/hopgate/internal/storage
@@ -152,6 +156,7 @@ linters:
             - github.com/fallowmere/hopgate/internal/relayer
             - github.com/fallowmere/hopgate/internal/routing
             - github.com/fallowmere/hopgate/internal/share
+            - github.com/fallowmere/hopgate/internal/shorthash
             - github.com/fallowmere/hopgate/internal/stage
             - github.com/fallowmere/hopgate/internal/statemachine
             - github.com/fallowmere/hopgate/internal/storage
@@ -188,7 +193,7 @@ linters:
             - { pkg: github.com/fallowmere/hopgate/protocol/protocoltest, desc: only tests import row 8 }
             - { pkg: github.com/fallowmere/hopgate/test/, desc: only tests import row 8 }
         pure:
-          files: ["!$test", "**/{app,event,ir,merkle,registry,signature}/*.go", "**/internal/{actor,arena,jsontree,share,stage,statemachine,wire}/*.go", "**/{proofjson,verifier}/*.go", "**/protocol/**", "**/apps/**", "**/internal/{gateway,inspect,linkquery,linkstate,outcomelog,routing}/**", "!**/internal/gateway/gatewaytest/*.go", "**/client/internal/ordering/*.go", "!**/internal/actor/*.go"]
+          files: ["!$test", "**/{app,event,ir,merkle,registry,signature}/*.go", "**/internal/{actor,arena,jsontree,share,shorthash,stage,statemachine,wire}/*.go", "**/{proofjson,verifier}/*.go", "**/protocol/**", "**/apps/**", "**/internal/{gateway,inspect,linkquery,linkstate,outcomelog,routing}/**", "!**/internal/gateway/gatewaytest/*.go", "**/client/internal/ordering/*.go", "!**/internal/actor/*.go"]
           list-mode: lax
           deny:
             - { pkg: net, desc: rows 1 to 3 do no I/O }

@@ -3,6 +3,7 @@ package ir
 import (
 	"crypto/sha256"
 
+	"github.com/fallowmere/hopgate/internal/shorthash"
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/merkle"
 )
@@ -27,13 +28,13 @@ const (
 // may cover that otherwise.
 func hashBody(position Checkpoint, treeRoot Hash) Hash {
 	var storage hashInput
-	return sha256.Sum256(position.appendPosition(storage.start(tagBody, &treeRoot)))
+	return shorthash.Sum(position.appendPosition(storage.start(tagBody, &treeRoot)))
 }
 
 // hashLink returns the root of the linked checkpoint with bodyHash whose predecessor has previousRoot.
 func hashLink(previousRoot Hash, bodyHash []byte) Hash {
 	var storage hashInput
-	return sha256.Sum256(append(storage.start(tagLink, &previousRoot), bodyHash...))
+	return shorthash.Sum(append(storage.start(tagLink, &previousRoot), bodyHash...))
 }
 
 // HashList is a concatenation of hashes.

@@ -1,9 +1,9 @@
 package ir
 
 import (
-	"crypto/sha256"
 	"slices"
 
+	"github.com/fallowmere/hopgate/internal/shorthash"
 	"github.com/fallowmere/hopgate/internal/wire"
 )
 
@@ -125,5 +125,5 @@ func ReadAttempt(reader *wire.Reader) Attempt {
 // Hash returns the attempt hash, which starts the receipt chain.
 func (a *Attempt) Hash(messageDigest Hash) Hash {
 	var storage hashInput
-	return sha256.Sum256(a.Append(storage.start(tagAttempt, &messageDigest)))
+	return shorthash.Sum(a.Append(storage.start(tagAttempt, &messageDigest)))
 }

@@ -1,8 +1,7 @@
 package ir
 
 import (
-	"crypto/sha256"
-
+	"github.com/fallowmere/hopgate/internal/shorthash"
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/merkle"
 )
@@ -75,5 +74,5 @@ func (h *Hop) hashReceipt(leaf Hash) Hash {
 		input = wire.AppendUint(input, epoch)
 		input[0] = tagEpochReceipt
 	}
-	return sha256.Sum256(input)
+	return shorthash.Sum(input)
 }

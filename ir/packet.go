@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"slices"
 
+	"github.com/fallowmere/hopgate/internal/shorthash"
 	"github.com/fallowmere/hopgate/internal/wire"
 )
 
@@ -11,7 +12,7 @@ import (
 func hashLeaf(previous Hash, hopIndex int, link LinkID, sequence uint64) Hash {
 	var storage hashInput
 	input := append(storage.start(tagPacket, &previous), byte(hopIndex))
-	return sha256.Sum256(wire.AppendUint(wire.AppendUint(input, link), sequence))
+	return shorthash.Sum(wire.AppendUint(wire.AppendUint(input, link), sequence))
 }
 
 // Packet is one attempt with the hops that it has passed.

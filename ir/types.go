@@ -5,9 +5,9 @@
 package ir
 
 import (
-	"crypto/sha256"
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/shorthash"
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/merkle"
 )
@@ -136,7 +136,7 @@ const (
 )
 
 // hashInput is stack memory for the input of a short hash. The hashes per packet and hop use it in place of hashTagged.
-type hashInput [96]byte
+type hashInput [shorthash.Capacity]byte
 
 // start returns the input with tag and prefix.
 func (i *hashInput) start(tag byte, prefix *Hash) []byte {
@@ -152,7 +152,7 @@ func hashTagged(tag byte, prefix Hash, parts ...[]byte) Hash {
 	for _, part := range parts {
 		input = append(input, part...)
 	}
-	return sha256.Sum256(input)
+	return shorthash.Sum(input)
 }
 
 // HashForRole returns the digest that a signer in role signs for subject, so that a signature

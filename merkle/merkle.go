@@ -11,6 +11,7 @@ import (
 	"encoding/hex"
 	"fmt"
 
+	"github.com/fallowmere/hopgate/internal/shorthash"
 	"github.com/fallowmere/hopgate/internal/wire"
 )
 
@@ -44,11 +45,11 @@ const (
 
 // HashInner returns SHA-256(InnerTag, left, right).
 func HashInner(left, right Hash) Hash {
-	var input [1 + 2*sha256.Size]byte
+	var input [shorthash.Capacity]byte
 	input[0] = InnerTag
 	copy(input[1:], left[:])
 	copy(input[1+sha256.Size:], right[:])
-	return sha256.Sum256(input[:])
+	return shorthash.Sum(input[:1+2*sha256.Size])
 }
 
 // splitBalanced returns how many of count leaves are in the left subtree of a balanced tree.
