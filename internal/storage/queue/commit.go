@@ -240,11 +240,21 @@ func (c *Commit) writeAppended(change queueChange) error {
 	return c.batch.Set(c.key, c.value, nil)
 }
 
+func (s *Store) getSampler(queueName string) *diskfile.CompressionSampler {
+	kind := getKind(queueName)
+	if s.samplers[kind] == nil {
+		s.samplers[kind] = new(diskfile.CompressionSampler)
+	}
+	return s.samplers[kind]
+}
+
 // writeNewChunk replaces the data of written with its stored bytes, and writes them.
 func (c *Commit) writeNewChunk(queueName string, written *chunk) error {
-	c.compressed = diskfile.AppendCompressed(c.compressed[:0], written.data)
-	if len(c.compressed) < len(written.data)-len(written.data)/16 {
-		written.data, written.compressedSize = c.compressed, uint32(len(c.compressed))
+	if sampler, size := c.store.getSampler(queueName), len(written.data); sampler.ShouldCompress(size) {
+		c.compressed = diskfile.AppendCompressed(c.compressed[:0], written.data)
+		if sampler.RecordResult(size, len(c.compressed)); len(c.compressed) < size-size/16 {
+			written.data, written.compressedSize = c.compressed, uint32(len(c.compressed))
+		}
 	}
 	written.checksum = diskfile.ComputeChecksum(written.data)
 	c.key = appendChunkKey(c.key[:0], queueName, written.getNext()-1)

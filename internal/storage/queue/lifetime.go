@@ -31,17 +31,22 @@ func (p *lifetimeProbe) observeCommit(commitNumber uint64, bounds queueBounds) {
 
 func isCold(queueName string) bool { return strings.HasPrefix(queueName, statemachine.ColdPrefix) }
 
+// getKind returns the name that queues with similar records share.
+func getKind(queueName string) string {
+	if isCold(queueName) {
+		return queueName
+	}
+	kind, _, _ := strings.Cut(queueName, "/")
+	return kind
+}
+
 // getGroup returns the name of the queues whose records are expected to be released at about the
 // same age as those of q. It is empty for a short-lived queue.
 func (q *fileQueue) getGroup() string {
-	if isCold(q.name) {
-		return q.name
-	}
-	if !q.lifetime.isLong {
+	if !isCold(q.name) && !q.lifetime.isLong {
 		return ""
 	}
-	kind, _, _ := strings.Cut(q.name, "/")
-	return kind
+	return getKind(q.name)
 }
 
 // sumGroupSizes returns the retained bytes of each group.

@@ -57,9 +57,10 @@ type Store struct {
 	// uncommittedFirstEntry is the lowest log index to which a record after the last BeginCommit may refer.
 	uncommittedFirstEntry uint64
 
-	// table and deltaRanges belong to the commit in progress.
+	// table, deltaRanges and samplers, which has one per getKind, belong to the commit in progress.
 	table       *dataFileTable
 	deltaRanges deltaRanges
+	samplers    map[string]*diskfile.CompressionSampler
 
 	pins pinSet
 }
@@ -70,6 +71,7 @@ func NewStore(db *keyvalue.Database, options Options) *Store {
 	return &Store{
 		db: db, files: files, chunkBytes: options.ChunkBytes, maxPrefetchedBytes: 2 * int64(options.CacheBytes),
 		queues: map[string]*fileQueue{}, reader: chunkReader{db: db, files: files},
+		samplers:    map[string]*diskfile.CompressionSampler{},
 		deltaRanges: deltaRanges{}, pins: pinSet{durable: pin{firstEntry: math.MaxUint64}},
 		window: delta.Window{MaxBytes: options.CacheBytes / 4}, maxResidentBytes: 2 * options.CacheBytes,
 		dataCache: chunkCache{capacity: options.CacheBytes}, indexCache: chunkCache{capacity: options.CacheBytes},

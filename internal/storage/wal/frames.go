@@ -19,6 +19,27 @@ const (
 
 var frameBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
+// entryCompressor compresses the entries of one append at a time.
+type entryCompressor struct {
+	sampler diskfile.CompressionSampler
+	// frames is the memory of the results since the start of the append.
+	frames []byte
+}
+
+// compressEntry returns the frames of data if they are shorter, and otherwise data.
+func (c *entryCompressor) compressEntry(data []byte) []byte {
+	if len(data) < minCompressedSize || !c.sampler.ShouldCompress(len(data)) {
+		return data
+	}
+	start := len(c.frames)
+	c.frames = appendFrames(c.frames, data)
+	compressed := c.frames[start:]
+	if c.sampler.RecordResult(len(data), len(compressed)); len(compressed) < len(data) {
+		return compressed
+	}
+	return data
+}
+
 // appendFrames appends each frame of data as its length and an S2 block.
 func appendFrames(buffer, data []byte) []byte {
 	for frame := range slices.Chunk(data, frameSize) {

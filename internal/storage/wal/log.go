@@ -42,8 +42,7 @@ type Log struct {
 	minSegmentBytes int64
 	// recentBytes counts the bytes written since the last Compact.
 	recentBytes int64
-	// frames is the memory of the compressed entries of one append.
-	frames []byte
+	compressor  entryCompressor
 	// err is the first write error. After a failed sync the page cache no longer matches the disk.
 	err error
 }
@@ -186,9 +185,9 @@ func (l *Log) writeRecord(summary logSummary, entries []storage.Entry, size int6
 		}
 	}
 	active := l.getActive()
-	parts, locations := encodeRecord(active, summary, entries, &l.frames)
-	if cap(l.frames) > 2*maxWriteSize {
-		l.frames = nil
+	parts, locations := encodeRecord(active, summary, entries, &l.compressor)
+	if cap(l.compressor.frames) > 2*maxWriteSize {
+		l.compressor.frames = nil
 	}
 	if err := errors.Join(l.output.Append(parts...), l.output.Flush()); err != nil {
 		return err
@@ -235,7 +234,7 @@ func (l *Log) startSegment() error {
 	if err := l.output.Open(l.pool.files.FS, next.path, 0, true); err != nil {
 		return err
 	}
-	parts, _ := encodeRecord(next, l.summary, nil, &l.frames)
+	parts, _ := encodeRecord(next, l.summary, nil, &l.compressor)
 	return l.output.Append(slices.Insert(parts, 0, appendSegmentHeader(nil, header))...)
 }
 

@@ -76,12 +76,12 @@ type entryLocation struct {
 	precedingBytes uint64
 }
 
-// encodeRecord returns the parts of a record at the end of target, which alias the entries' data or frames, and
+// encodeRecord returns the parts of a record at the end of target, which alias the entries' data or compressor, and
 // the locations of its entries. It adds the record's size to target.length.
 func encodeRecord(
-	target *segment, summary logSummary, entries []storage.Entry, frames *[]byte,
+	target *segment, summary logSummary, entries []storage.Entry, compressor *entryCompressor,
 ) (parts [][]byte, locations []entryLocation) {
-	*frames = (*frames)[:0]
+	compressor.frames = compressor.frames[:0]
 	fields := make([]byte, recordHeaderSize, maxRecordOverhead+maxEntryOverhead*len(entries))
 	parts = append(make([][]byte, 0, 2+2*len(entries)), fields)
 	var payloadSize int
@@ -96,13 +96,9 @@ func encodeRecord(
 	}
 	addPart(fields)
 	for _, entry := range entries {
-		stored := entry.Data
-		fields = fields[len(fields):]
-		if start := len(*frames); len(stored) >= minCompressedSize {
-			if *frames = appendFrames(*frames, stored); len(*frames)-start < len(stored) {
-				// No entry has the index 0.
-				stored, fields = (*frames)[start:], wire.AppendUint(append(fields, 0), len(entry.Data))
-			}
+		stored := compressor.compressEntry(entry.Data)
+		if fields = fields[len(fields):]; len(stored) < len(entry.Data) {
+			fields = wire.AppendUint(append(fields, 0), len(entry.Data)) // No entry has the index 0.
 		}
 		fields = wire.AppendUint(wire.AppendUint(wire.AppendUint(fields, entry.Index), entry.Term), len(stored))
 		addPart(fields)
