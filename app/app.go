@@ -54,7 +54,8 @@ type QueueLimiter interface{ GetQueueQuota() uint64 }
 type View interface {
 	// Ledger returns the name of the ledger that runs the handler.
 	Ledger() string
-	// Ledgers returns the names of all ledgers, in the order in which they were registered.
+	// Ledgers returns the names of the ledgers in the order in which they were registered. It omits each one from the
+	// start of its retirement.
 	Ledgers() []string
 	// Time returns the block time: in a query, that of the last final block.
 	Time() time.Time

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fallowmere/hopgate/ir"
 	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 // AdvanceStream makes a stream's source skip each sequence that the destination has decided, so that new
@@ -70,6 +71,9 @@ func (c *Client) CheckResolution(ctx context.Context, id ir.MessageID, outcome i
 // matchDecision returns outcome with the result of the destination's decision of id, if there is one. It fails if
 // outcome contradicts that decision. The verdicts of messages that did not execute are interchangeable.
 func (c *Client) matchDecision(ctx context.Context, id ir.MessageID, outcome ir.Outcome) (ir.Outcome, error) {
+	if c.Registry().GetPhase(id.Destination) == registry.PhaseRetired { // It may never answer again.
+		return outcome, nil
+	}
 	query := messageQuery{id: id, text: c.FormatMessageID(id)}
 	sourceName, name := c.Registry().GetLedgerName(id.Source), c.Registry().GetLedgerName(id.Destination)
 	sourceRequest := &hopgatev1.GetSourceStatusRequest{Id: query.text}

@@ -72,8 +72,8 @@ const (
 	KindDeliver AttemptKind = 1 + iota
 	// KindCancel fails the message unless it has an outcome.
 	KindCancel
-	// KindExpire fails the message after its deadline unless it has an outcome. It is the only
-	// kind besides KindAcknowledge that a settlement link carries.
+	// KindExpire fails the message after its deadline, or in the retirement of one of its ends, unless it has an outcome.
+	// It is the only kind besides KindAcknowledge that a settlement link carries.
 	KindExpire
 	// KindAcknowledge carries outcomes from a stream's destination to its source.
 	KindAcknowledge

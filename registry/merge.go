@@ -34,7 +34,7 @@ func (r *Registry) merge(changes *Records) (Records, error) {
 		Operators: cmp.Or(changes.Operators, current.Operators),
 		Sequencer: cmp.Or(changes.Sequencer, current.Sequencer),
 	}
-	var errs [6]error
+	var errs [7]error
 	merged.Ledgers, errs[0] = upsert("ledger", current.Ledgers, changes.Ledgers,
 		func(l *Ledger) ir.LedgerID { return l.ID }, isLedgerChangeAllowed)
 	merged.Links, errs[1] = upsert("link", current.Links, changes.Links,
@@ -47,6 +47,9 @@ func (r *Registry) merge(changes *Records) (Records, error) {
 		func(c *Client) string { return c.Name }, isClientChangeAllowed)
 	merged.Processes, errs[5] = upsert("process", current.Processes, changes.Processes,
 		func(p *Process) string { return p.Name }, isProcessChangeAllowed)
+	if errs[0] == nil {
+		errs[6] = r.mergePhases(merged.Ledgers, changes.PhaseChange)
+	}
 	return merged, errors.Join(errs[:]...)
 }
 

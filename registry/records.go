@@ -33,7 +33,9 @@ type Records struct {
 	// Operators sign revisions. It is required in a manifest.
 	Operators *Epoch `json:"operators,omitempty"`
 	// Sequencer is set only by a revision that moves it, whose signed description starts with it.
-	Sequencer    *Sequencer    `json:"-"`
+	Sequencer *Sequencer `json:"-"`
+	// PhaseChange is set only by a revision, whose signed description has it.
+	PhaseChange  *PhaseChange  `json:"-"`
 	Ledgers      []Ledger      `json:"ledgers,omitempty"`
 	Links        []Link        `json:"links,omitempty"`
 	KeySets      []KeySet      `json:"key_sets,omitempty"`
@@ -71,6 +73,8 @@ type Ledger struct {
 	// RulesVersion is the active version of the rules, if it exceeds MinRulesVersion. An older binary stops at it.
 	RulesVersion uint32 `json:"rules_version,omitempty"`
 	Limits       Limits `json:"limits,omitzero"`
+	// Phase is set by Records.PhaseChange. A revision's record does not change it.
+	Phase Phase `json:"-"`
 }
 
 // HasRulesV3 reports whether rules version 3 or a later one is active on the ledger.

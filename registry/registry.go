@@ -41,8 +41,10 @@ func (p *Profile) GetThreshold() int {
 // Registry is the validated, immutable state of the records at one revision. Callers must not
 // modify anything that it returns. Lookups return nil for an unknown key.
 type Registry struct {
-	network   ir.Hash
-	records   Records
+	network ir.Hash
+	records Records
+	// serving is the result of Records.
+	serving   Records
 	revisions [][]byte
 	headers   []*revisionHeader // one per element of revisions
 	genesis   *Registry         // nil at revision 0
@@ -99,8 +101,12 @@ func (r *Registry) Revisions() [][]byte { return slices.Clip(r.revisions) }
 // Genesis returns the registry at revision 0.
 func (r *Registry) Genesis() *Registry { return cmp.Or(r.genesis, r) }
 
-// Records returns all records, in the order in which they were added.
-func (r *Registry) Records() *Records { return &r.records }
+// Records returns the records in the order in which they were added. It omits each retired ledger, with its replicas
+// and their key set. Lookups still find those.
+func (r *Registry) Records() *Records { return &r.serving }
+
+// GetAllRecords is Records with those of the retired ledgers.
+func (r *Registry) GetAllRecords() *Records { return &r.records }
 
 // GetLedger returns the ledger with id.
 func (r *Registry) GetLedger(id ir.LedgerID) *Ledger { return r.ledgers.get(id) }
@@ -150,6 +156,9 @@ func (r *Registry) GetProfile(link ir.LinkID) *Profile {
 	if from == nil || to == nil || from == to || link != ir.GetSettlementLink(fromID, toID) {
 		return nil
 	}
-	record := &Link{ID: link &^ 1, Between: [2]ir.LedgerID{min(fromID, toID), max(fromID, toID)}, Protocol: SettlementProtocol}
+	record := &Link{
+		ID: link &^ 1, Between: [2]ir.LedgerID{min(fromID, toID), max(fromID, toID)}, Protocol: SettlementProtocol,
+		Removed: max(from.Phase, to.Phase) == PhaseRetired,
+	}
 	return &Profile{ID: link, From: from, To: to, Link: record, Validators: r.keySets[from.Validators]}
 }

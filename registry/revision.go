@@ -49,7 +49,7 @@ func (r *Registry) SignRevision(description string, changes Records, keyring ir.
 	revision := &Revision{
 		Number:      r.Revision() + 1,
 		Previous:    r.hashLastRevision(),
-		Description: r.formatDescription(changes.Sequencer, description),
+		Description: r.formatDescription(changes.Sequencer, changes.PhaseChange.formatPrefix()+description),
 		Records:     changes,
 	}
 	body, err := json.Marshal(revision)
@@ -126,6 +126,7 @@ func splitSigned(
 		return nil, nil, root, ir.Errorf(ir.CodeInvalidRevision, "%v", err)
 	}
 	revision.cutPrefix()
+	revision.cutPhaseChange()
 	header := newRevisionHeader(revision, body)
 	header.quorum = quorum
 	if hasRoot {

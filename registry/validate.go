@@ -78,6 +78,9 @@ func build(network ir.Hash, records Records) (*Registry, error) {
 			return nil, err
 		}
 	}
+	if err := r.omitRetired(); err != nil {
+		return nil, err
+	}
 	return r, nil
 }
 

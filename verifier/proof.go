@@ -108,7 +108,7 @@ func isVerdictPossible(verdict ir.Verdict, kind ir.AttemptKind, header *ir.Heade
 	case ir.VerdictExpired:
 		return decidedAt > header.Deadline
 	case ir.VerdictCancelled:
-		return kind == ir.KindCancel
+		return kind == ir.KindCancel || kind == ir.KindExpire && decidedAt <= header.Deadline // a retirement
 	case ir.VerdictPolicyRefused:
 		return kind == ir.KindDeliver
 	case ir.VerdictChannelClosed:

@@ -3,6 +3,7 @@
 package agent
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/actor"
@@ -206,6 +207,7 @@ func (h *Host) notifyRegistryWatchers() {
 
 // pollRevision asks the next ledger in turn that has answered no recent query.
 func (h *Host) pollRevision() {
+	h.ledgers = slices.DeleteFunc(h.ledgers, func(l *Ledger) bool { return h.Registry().GetPhase(l.ID) == registry.PhaseRetired })
 	if ledgers := h.Registry().Records().Ledgers; len(h.ledgers) == 0 && len(ledgers) > 0 {
 		h.Connect(ledgers[h.Env.Random().IntN(len(ledgers))].ID)
 	}

@@ -80,6 +80,8 @@ func (c *copier) run(ctx context.Context) (err error) {
 			continue // The next round reports the gap.
 		case !c.Follow:
 			return err
+		case code == ir.CodeUnavailable && c.Client.RefreshRegistry(ctx).GetPhase(c.ledger.ID) == registry.PhaseRetired:
+			return nil
 		case code == ir.CodeUnauthorized && overview != nil && overview.Revision < c.Client.Registry().Revision():
 			// The ledger may lack the revision that has the client's key.
 		case !slices.Contains(transientCodes, code) && !errors.Is(err, client.ErrUnknownFate):

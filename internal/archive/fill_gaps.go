@@ -52,7 +52,7 @@ func (r *Reader) ListMessages(
 		return nil, err
 	}
 	current := network.Registry()
-	destinations := slices.DeleteFunc(slices.Clone(current.Records().Ledgers), func(ledger registry.Ledger) bool {
+	destinations := slices.DeleteFunc(slices.Clone(current.GetAllRecords().Ledgers), func(ledger registry.Ledger) bool {
 		return query.Destination != "" && query.Destination != ledger.Name
 	})
 	hasRestoredDestination := slices.ContainsFunc(destinations, func(ledger registry.Ledger) bool { return ledger.Incarnation > 0 })

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/registry"
 	"github.com/fallowmere/hopgate/signature"
 )
 
@@ -64,9 +65,9 @@ func (a *Archive) Run(ctx context.Context, options Options) ([]*Result, error) {
 	seenCount := 0
 	startCopiers := func() {
 		current := options.Client.Registry()
-		for ledgers := current.Records().Ledgers; seenCount < len(ledgers); seenCount++ {
+		for ledgers := current.GetAllRecords().Ledgers; seenCount < len(ledgers); seenCount++ {
 			ledger := &ledgers[seenCount]
-			if len(options.Ledgers) > 0 && !slices.Contains(options.Ledgers, ledger.Name) {
+			if (len(options.Ledgers) > 0 || ledger.Phase == registry.PhaseRetired) && !slices.Contains(options.Ledgers, ledger.Name) {
 				continue
 			}
 			c := &copier{

@@ -264,7 +264,7 @@ func (a *Auditor) recordDecided(m message, time ir.Time, e *event.Event) {
 		a.addViolation(RuleExecutedAfterDeadline, m.id, "executed %d ms after the deadline", time.Sub(e.Message.Deadline))
 	case e.Verdict == ir.VerdictExpired && time < e.Message.Deadline:
 		a.addViolation(RuleExpiredBeforeDeadline, m.id, "expired %d ms before the deadline", e.Message.Deadline.Sub(time))
-	case e.Verdict == ir.VerdictCancelled && e.Attempt.Kind != ir.KindCancel:
+	case e.Verdict == ir.VerdictCancelled && e.Attempt.Kind != ir.KindCancel && e.Attempt.Kind != ir.KindExpire:
 		a.addViolation(RuleCancelledWithoutAttempt, m.id, "attempt %d of kind %s cancelled it", e.Attempt.Number, e.Attempt.Kind)
 	}
 	a.compareVerdict(m, e.Verdict, partyDestination)

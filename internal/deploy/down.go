@@ -65,6 +65,7 @@ func listNamesToStop(directory netdir.Directory, selection Selection) (names []s
 	if err != nil {
 		return nil, err
 	}
+	selection.includesRetired = true
 	processes, err := selection.resolve(directory, current)
 	for _, process := range processes {
 		names = append(names, process.Name)

@@ -44,7 +44,7 @@ type Replica struct {
 	IsDiverged    bool `json:"diverged,omitempty"`
 }
 
-// List returns every process of the network, in the registry's order. A process that does not run
+// List returns every process of the network, in the registry's order, and the retired ones that run from directory. A process that does not run
 // from directory counts as running if it belongs to another machine and answers there. logf is that of
 // LoadRegistryForList.
 func List(ctx context.Context, directory netdir.Directory, logf func(format string, arguments ...any)) ([]*Process, error) {
@@ -66,7 +66,12 @@ func List(ctx context.Context, directory netdir.Directory, logf func(format stri
 	}
 	var processes []*Process
 	ledgers := netdir.MapReplicasToLedgers(current)
-	for _, record := range current.Records().Processes {
+	for _, record := range current.GetAllRecords().Processes {
+		if ledger := ledgers[record.Name]; ledger != nil && ledger.Phase == registry.PhaseRetired {
+			if state, _ := directory.GetProcessState(record.Name); state.PID == 0 {
+				continue
+			}
+		}
 		process := &Process{Name: record.Name, Role: record.Role, Host: record.Host, Address: record.Address}
 		if ledger := ledgers[record.Name]; ledger != nil {
 			process.Replica = &Replica{

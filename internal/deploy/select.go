@@ -15,6 +15,9 @@ type Selection struct {
 	Names []string
 	// Host, unless empty, restricts the choice to one host.
 	Host string
+
+	// includesRetired adds the replicas of retired ledgers, which are otherwise chosen only by name.
+	includesRetired bool
 }
 
 // resolve returns the chosen processes in the registry's order.
@@ -38,7 +41,11 @@ func (s Selection) resolve(directory netdir.Directory, current *registry.Registr
 		return nil, err
 	}
 	var firstRefusal error
-	for _, process := range current.Records().Processes {
+	records := current.Records()
+	if len(named) > 0 || s.includesRetired {
+		records = current.GetAllRecords()
+	}
+	for _, process := range records.Processes {
 		if len(named) > 0 && !named[process.Name] || s.Host != "" && process.Host != s.Host {
 			continue
 		}

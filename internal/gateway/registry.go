@@ -53,16 +53,18 @@ func (g *Gateway) activateRegistry() {
 	g.source.RefreshRoutes()
 }
 
-// countInvalidations counts the restores and the revoked epochs. Each makes some verified attempts invalid.
+// countInvalidations counts the restores, the retirements and the revoked epochs. Each makes some verified attempts invalid.
 func countInvalidations(current *registry.Registry) (count int) {
-	for _, record := range current.Records().Ledgers {
+	all := current.GetAllRecords().Ledgers
+	for _, record := range all {
 		count += int(record.Incarnation)
 	}
+	count += len(all) - len(current.Records().Ledgers)
 	return count + countRevokedEpochs(current)
 }
 
 func countRevokedEpochs(current *registry.Registry) (count int) {
-	for _, keySet := range current.Records().KeySets {
+	for _, keySet := range current.GetAllRecords().KeySets {
 		count += keySet.CountRevokedEpochs()
 	}
 	return count

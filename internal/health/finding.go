@@ -82,6 +82,7 @@ const (
 	CauseRolledBack          Cause = "rolled_back"
 	CauseRestorePending      Cause = "restore_pending"
 	CausePaused              Cause = "paused"
+	CauseRetiring            Cause = "retiring"
 	CauseRevisionMissing     Cause = "revision_missing"
 	CauseRegistryForked      Cause = "registry_forked"
 	CauseMixedReleases       Cause = "mixed_releases"

@@ -52,6 +52,10 @@ func (d *diagnosis) diagnoseLedger(record *registry.Ledger, processFindings []Fi
 	if problem := diagnoseRestore(observed.Overview); problem != nil {
 		problems = append(problems, problem)
 	}
+	if record.Phase != registry.PhaseActive {
+		problems = append(problems, newProblem(CauseRetiring, "ledger %s is %s, and takes no new messages", record.Name, record.Phase).
+			setRemedy("run %s to finish its retirement", "ledger retire "+record.Name))
+	}
 	if record.Paused {
 		paused := newProblem(CausePaused, "ledger %s is paused", record.Name).
 			setRemedy("run %s", "ledger resume "+record.Name)

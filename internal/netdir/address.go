@@ -72,7 +72,7 @@ func ResolveProcess(current *registry.Registry, name string) (*registry.Process,
 // MapReplicasToLedgers returns the ledger of each replica, by process name.
 func MapReplicasToLedgers(current *registry.Registry) map[string]*registry.Ledger {
 	ledgers := map[string]*registry.Ledger{}
-	for _, ledger := range current.Records().Ledgers {
+	for _, ledger := range current.GetAllRecords().Ledgers {
 		for _, member := range current.GetValidators(ledger.ID).Members {
 			ledgers[member] = current.GetLedger(ledger.ID)
 		}

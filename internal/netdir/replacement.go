@@ -18,7 +18,7 @@ import (
 func MapReplacementGenerations(current *registry.Registry) (map[string]uint32, error) {
 	generations := map[string]uint32{}
 	hasGeneration := func(process registry.Process) bool { return process.Generation > 0 }
-	if !slices.ContainsFunc(current.Records().Processes, hasGeneration) {
+	if !slices.ContainsFunc(current.GetAllRecords().Processes, hasGeneration) {
 		return generations, nil
 	}
 	for _, signed := range current.Revisions() {

@@ -36,7 +36,10 @@ func Install(host *agent.Host, sources map[string]agent.Source) {
 }
 
 func (r *relayer) applyRegistry() {
-	for _, record := range r.host.Registry().Records().Ledgers {
+	for _, record := range r.host.Registry().GetAllRecords().Ledgers {
+		if record.Phase == registry.PhaseRetired {
+			record.Relayers = nil
+		}
 		isListed := slices.Contains(record.Relayers, r.host.Env.Name())
 		index := slices.IndexFunc(r.senders, func(served *sender) bool { return served.ledger.ID == record.ID })
 		if index < 0 && !isListed {

@@ -187,8 +187,8 @@ func (o *Operator) startAddedProcesses(ctx context.Context) error {
 		return err
 	}
 	var names []string
-	for _, process := range o.current.Records().Processes[len(o.current.Genesis().Records().Processes):] {
-		if !residency.NeedsBundle(&process) && !o.Directory.HasProcessRun(process.Name) {
+	for _, process := range o.current.Records().Processes {
+		if o.current.Genesis().GetProcess(process.Name) == nil && !residency.NeedsBundle(&process) && !o.Directory.HasProcessRun(process.Name) {
 			names = append(names, process.Name)
 		}
 	}

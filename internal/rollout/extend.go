@@ -88,6 +88,9 @@ func listLinkProcesses(current *registry.Registry, link registry.Link) (names []
 
 func (o *Operator) checkExtension(added *registry.Records) error {
 	for _, link := range added.Links {
+		if err := o.current.CheckActive(link.Between[:]...); err != nil {
+			return err
+		}
 		for _, existing := range o.current.Records().Links {
 			if !existing.Removed && isSameLink(existing, link) {
 				return ir.Errorf(ir.CodeInvalidArgument, "%s exists as link %d; `hopgate link list` shows its state",

@@ -15,6 +15,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/internal/probe"
 	"github.com/fallowmere/hopgate/ir"
+	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
 	"github.com/fallowmere/hopgate/registry"
 )
 
@@ -29,6 +30,8 @@ type Ledgers interface {
 	GetFenceTerm(ctx context.Context, current *registry.Registry, ledgerName string) (registry.Term, error)
 	// SubmitFence returns once fence is final on the ledger.
 	SubmitFence(ctx context.Context, current *registry.Registry, ledgerName string, fence *ir.FenceTransaction) error
+	// GetOverview is client.Client.GetOverview.
+	GetOverview(ctx context.Context, current *registry.Registry, ledgerName string) (*hopgatev1.GetOverviewResponse, error)
 	// CheckRollback fails with ir.CodeRolledBack if the ledger is stopped.
 	CheckRollback(ctx context.Context, current *registry.Registry, ledgerName string) error
 	// CheckListening is deploy.CheckListening.
@@ -118,10 +121,16 @@ func (l apiLedgers) SubmitFence(
 	return err
 }
 
-func (l apiLedgers) CheckRollback(ctx context.Context, current *registry.Registry, ledgerName string) error {
+func (l apiLedgers) GetOverview(
+	ctx context.Context, current *registry.Registry, ledgerName string,
+) (*hopgatev1.GetOverviewResponse, error) {
 	connection := l.newClient(current)
 	defer connection.Close()
-	overview, err := connection.GetOverview(ctx, ledgerName)
+	return connection.GetOverview(ctx, ledgerName)
+}
+
+func (l apiLedgers) CheckRollback(ctx context.Context, current *registry.Registry, ledgerName string) error {
+	overview, err := l.GetOverview(ctx, current, ledgerName)
 	if stop := overview.GetRollback(); stop != nil {
 		return ir.Errorf(ir.CodeRolledBack, "%s", stop.Detail)
 	}

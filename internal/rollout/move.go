@@ -68,7 +68,7 @@ func (o *Operator) beginMove(ctx context.Context) error {
 
 // prepareMove sets o.move. It fails before any fence if the move could not finish.
 func (o *Operator) prepareMove(sequencer *registry.Ledger) error {
-	if _, err := o.current.ResolveLedgers(o.RestoredLedgers); err != nil {
+	if _, err := o.resolveRestoredLedgers(); err != nil {
 		return err
 	}
 	if err := checkOperatorKeys(o.Directory, o.current); err != nil {
@@ -86,6 +86,9 @@ func (o *Operator) prepareMove(sequencer *registry.Ledger) error {
 	move.Term = registry.NextTerm(minTerm, coordinator.ID)
 	if o.NextSequencer != "" {
 		if move.Ledger, err = o.current.ResolveLedger(o.NextSequencer); err != nil {
+			return err
+		}
+		if err := o.current.CheckActive(move.Ledger); err != nil {
 			return err
 		}
 	}

@@ -35,6 +35,8 @@ type Config struct {
 	// Timeout is the time after which a ledger that does not answer counts as unreachable. Only
 	// the sequencer is also waited for while it refuses connections.
 	Timeout time.Duration
+	// IsDryRun makes Open only read the ledgers, and the changes that support it stop after their checks.
+	IsDryRun bool
 	// Logf reports progress.
 	Logf func(format string, arguments ...any)
 }
@@ -65,6 +67,11 @@ func Open(ctx context.Context, config Config) (*Operator, error) {
 	o.states = map[ir.LedgerID]*LedgerState{}
 	if err = o.connectLedgers(); err == nil {
 		err = o.catchUp(ctx)
+	}
+	if err == nil && o.IsDryRun {
+		if _, err = o.getSequencer(); err == nil {
+			return o, nil
+		}
 	}
 	if err == nil {
 		err = o.prepareSequencer(ctx)

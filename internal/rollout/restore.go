@@ -14,7 +14,7 @@ import (
 // restore permits in the directory.
 func (o *Operator) RestoreLedgers(ctx context.Context) ([]registry.Ledger, error) {
 	names := slices.Compact(slices.Sorted(slices.Values(o.RestoredLedgers)))
-	ids, err := o.current.ResolveLedgers(names)
+	ids, err := o.resolveRestoredLedgers()
 	if err != nil {
 		return nil, err
 	}

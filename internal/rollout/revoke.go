@@ -37,7 +37,7 @@ func (o *Operator) Revoke(ctx context.Context, keySets []*registry.KeySet, revoc
 	isDependent := findDependentKeySets(o.current, isNamed)
 	var change keyChange
 	var names []string
-	for _, record := range o.current.Records().KeySets {
+	for _, record := range o.current.GetAllRecords().KeySets {
 		if !isNamed[record.Name] && !isDependent[record.Name] {
 			continue
 		}

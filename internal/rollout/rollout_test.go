@@ -37,6 +37,8 @@ type fakeNetwork struct {
 	// agentRegistry is the registry of every agent, or nil while they are down. agentRulesVersion is their binary's.
 	agentRegistry     *registry.Registry
 	agentRulesVersion uint32
+	// settlingPhase is the phase from which a ledger has no unsettled message.
+	settlingPhase registry.Phase
 	// stoppedLedger has evidence of a rollback.
 	stoppedLedger string
 	// areAddedProcessesListening is the result of CheckListening for added processes, and for all while a is down.

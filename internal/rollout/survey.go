@@ -14,7 +14,10 @@ import (
 // its records. It fails if two revisions with one number differ, unless a move of the sequencer has omitted one.
 func Survey(ctx context.Context, ledgers Ledgers, current *registry.Registry) (*registry.Registry, []*LedgerState, error) {
 	var states []*LedgerState
-	for len(states) < len(current.Records().Ledgers) {
+	isRetired := func(state *LedgerState) bool {
+		return current.GetLedgerByName(state.Ledger).Phase == registry.PhaseRetired
+	}
+	for ; len(states) < len(current.Records().Ledgers); states = slices.DeleteFunc(states, isRetired) {
 		known, firstIndex := current, len(states)
 		for _, ledger := range known.Records().Ledgers[firstIndex:] {
 			states = append(states, &LedgerState{Ledger: ledger.Name})

@@ -220,7 +220,8 @@ func (s *search) allowsHop(profile *registry.Profile, index int) bool {
 	link := profile.Link
 	via := s.request.Via
 	isLast := profile.To.ID == s.request.Destination
-	if link.Removed || link.Pending || !isLast && profile.To.NoTransit || !s.allowPaused && (link.Paused || profile.To.Paused) {
+	forbidsTransit := profile.To.NoTransit || profile.To.Phase != registry.PhaseActive
+	if link.Removed || link.Pending || !isLast && forbidsTransit || !s.allowPaused && (link.Paused || profile.To.Paused) {
 		return false
 	}
 	if len(via) > 0 && (index+1 >= len(via) || via[index+1] != profile.To.ID || isLast != (index+2 == len(via))) {

@@ -120,7 +120,7 @@ func Build(topology *Topology, options Options) (*Network, error) {
 // The caller saves the keys, and signs and applies a revision with the records.
 func Extend(current *registry.Registry, ledgers []Ledger, links []Link, options Options) (*Extension, error) {
 	b := newBuilder(options)
-	for _, ledger := range current.Records().Ledgers {
+	for _, ledger := range current.GetAllRecords().Ledgers {
 		b.registerLedger(ledger.Name, ledger.ID)
 	}
 	for _, link := range current.Records().Links {
@@ -135,7 +135,7 @@ func Extend(current *registry.Registry, ledgers []Ledger, links []Link, options 
 	for index := range b.added.Links {
 		b.added.Links[index].Pending = true
 	}
-	if err := placeAddedProcesses(current.Records(), &b.added, options); err != nil {
+	if err := placeAddedProcesses(current.GetAllRecords(), &b.added, options); err != nil {
 		return nil, err
 	}
 	return &Extension{Records: b.added, ProcessKeys: b.processKeys}, nil
@@ -144,7 +144,7 @@ func Extend(current *registry.Registry, ledgers []Ledger, links []Link, options 
 // ResolveApplication checks application against current's ledgers and clients, and returns its record.
 func ResolveApplication(current *registry.Registry, application Application, options Options) (registry.Application, error) {
 	b := newBuilder(options)
-	for _, ledger := range current.Records().Ledgers {
+	for _, ledger := range current.GetAllRecords().Ledgers {
 		b.registerLedger(ledger.Name, ledger.ID)
 	}
 	b.added.Clients = current.Records().Clients

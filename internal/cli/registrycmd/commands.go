@@ -17,7 +17,10 @@ import (
 	"github.com/fallowmere/hopgate/registry"
 )
 
-const defaultTimeout = 10 * time.Second
+const (
+	defaultTimeout = 10 * time.Second
+	dryRunFlagName = "dry-run"
+)
 
 // NewCommands returns the package's commands.
 func NewCommands(c *command.Context) []*cobra.Command {
@@ -35,6 +38,15 @@ func newGroup(name, summary string, children ...*cobra.Command) *cobra.Command {
 
 func addTimeoutFlag(target *cobra.Command) *time.Duration {
 	return target.Flags().Duration("timeout", defaultTimeout, "time after which a ledger that does not answer counts as unreachable")
+}
+
+func addDryRunFlag(target *cobra.Command) {
+	target.Flags().Bool(dryRunFlagName, false, "only run the checks, and say what would change")
+}
+
+func isDryRun(running *cobra.Command) bool {
+	isSet, _ := running.Flags().GetBool(dryRunFlagName) // It fails for a command without the flag.
+	return isSet
 }
 
 func checkTimeout(timeout time.Duration) error {
@@ -64,6 +76,7 @@ func newChangeCommand(c *command.Context, use, summary string, checkArguments co
 			Timeout:   *timeout,
 			Logf:      c.Logf,
 		}
+		config.IsDryRun = isDryRun(running)
 		switch running.Name() {
 		case restoreCommandName:
 			config.RestoredLedgers, *sequencer = arguments, "" // It selects the ledger itself.

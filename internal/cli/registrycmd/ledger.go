@@ -24,13 +24,18 @@ const (
 func newLedgerCommand(c *command.Context) *cobra.Command {
 	return newGroup("ledger", "List and change the ledgers",
 		newListCommand(c, "List the ledgers", listLedgers,
-			[]string{"ID", "NAME", "REPLICAS", "FINALITY", "LINKS", "TRANSIT", "RATE LIMIT", "RULES", "PAUSED"},
+			[]string{"ID", "NAME", "REPLICAS", "FINALITY", "LINKS", "TRANSIT", "RATE LIMIT", "RULES", "PAUSED", "PHASE"},
 			func(row ledgerRow) []any {
-				return []any{row.ID, row.Name, len(row.Replicas), row.FinalityDelay.Std(), row.LinkCount, !row.NoTransit, formatLimit(row.RateLimit), row.RulesVersion, row.Paused}
+				return []any{row.ID, row.Name, len(row.Replicas), row.FinalityDelay.Std(), row.LinkCount, !row.NoTransit, formatLimit(row.RateLimit), row.RulesVersion, row.Paused, row.PhaseName}
 			}),
 		newLedgerAddCommand(c),
 		newLedgerEditCommand(c, "pause", "Delay all traffic into a ledger and refuse its sends", func(ledger *registry.Ledger) { ledger.Paused = true }),
-		newLedgerEditCommand(c, "resume", "Lift a ledger's pause", func(ledger *registry.Ledger) { ledger.Paused = false }),
+		newLedgerEditCommand(c, "resume", "Lift a ledger's pause, or end its draining", func(ledger *registry.Ledger) {
+			if ledger.Paused = false; ledger.Phase == registry.PhaseDraining {
+				ledger.Phase = registry.PhaseActive
+			}
+		}),
+		newLedgerRetireCommand(c),
 		newLedgerSetCommand(c),
 		newAcceptClockCommand(c),
 		newSkipWitnessCommand(c),
@@ -43,14 +48,18 @@ type ledgerRow struct {
 	registry.Ledger
 	Replicas  []string `json:"replicas"`
 	LinkCount int      `json:"link_count"`
+	PhaseName string   `json:"phase"`
 }
 
 func listLedgers(current *registry.Registry) (rows []ledgerRow, err error) {
 	linkCounts := topology.CountLinks(current.Records().Links)
-	for _, ledger := range current.Records().Ledgers {
+	for _, ledger := range current.GetAllRecords().Ledgers {
 		ledger.Limits = ledger.Limits.WithDefaults()
 		ledger.RulesVersion = max(ledger.RulesVersion, registry.MinRulesVersion)
-		rows = append(rows, ledgerRow{Ledger: ledger, Replicas: current.GetValidators(ledger.ID).Members, LinkCount: linkCounts[ledger.ID]})
+		rows = append(rows, ledgerRow{
+			Ledger: ledger, Replicas: current.GetValidators(ledger.ID).Members, LinkCount: linkCounts[ledger.ID],
+			PhaseName: ledger.Phase.String(),
+		})
 	}
 	return rows, nil
 }
@@ -62,13 +71,20 @@ func newLedgerEditCommand(c *command.Context, verb, summary string, edit func(*r
 			return err
 		}
 		before := operator.Registry().GetLedger(id)
+		if before.Phase == registry.PhaseRetired {
+			return operator.Registry().CheckActive(id)
+		}
 		after := *before
 		edit(&after)
 		if reflect.DeepEqual(after, *before) {
 			c.Logf("Ledger %s is unchanged.", after.Name)
 			return nil
 		}
-		return operator.Revise(ctx, verb+" ledger "+after.Name, registry.Records{Ledgers: []registry.Ledger{after}})
+		changes := registry.Records{Ledgers: []registry.Ledger{after}}
+		if after.Phase != before.Phase {
+			changes.PhaseChange = &registry.PhaseChange{Ledger: id, Phase: after.Phase}
+		}
+		return operator.Revise(ctx, verb+" ledger "+after.Name, changes)
 	})
 }
 

@@ -104,7 +104,7 @@ func newLedgerLossesCommand(c *command.Context) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		records := connection.RefreshRegistry(running.Context(), id).Records()
+		records := connection.RefreshRegistry(running.Context(), id).GetAllRecords()
 		for lost := range ir.Incarnation(overview.Restore.GetIncarnation()) {
 			for _, destination := range records.Ledgers {
 				if destination.ID != id {

@@ -92,6 +92,7 @@ func ListValidCases(tb testing.TB) (cases []Case) {
 	}))
 	add("expired_on_arrival", n.proveChanged(1, ir.VerdictExpired, ir.Hour, nil))
 	add("expired_by_settlement", n.proveChanged(4, ir.VerdictExpired, ir.Hour, setSettlement(ir.KindExpire)))
+	add("cancelled_by_retirement", n.proveChanged(4, ir.VerdictCancelled, 0, setSettlement(ir.KindExpire)))
 	add("cancelled", n.proveChanged(1, ir.VerdictCancelled, 0, setCancel))
 	add("policy_refused", n.proveChanged(1, ir.VerdictPolicyRefused, 0, nil))
 	add("channel_closed", n.proveChanged(1, ir.VerdictChannelClosed, 0, func(m *Message) { m.Header.ChannelSequence = 2 }))

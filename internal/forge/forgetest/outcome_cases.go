@@ -83,6 +83,7 @@ func listVerdictCases(n *Network) (cases []Case) {
 		{"expired_at_deadline", ir.VerdictExpired, 0, setEarlyDeadline},
 		{"executed_by_cancel", ir.VerdictExecuted, 0, setCancel},
 		{"executed_by_expire", ir.VerdictExecuted, 0, setSettlement(ir.KindExpire)},
+		{"cancelled_by_expire_after_deadline", ir.VerdictCancelled, ir.Hour, setSettlement(ir.KindExpire)},
 		{"cancelled_by_deliver", ir.VerdictCancelled, 0, nil},
 		{"policy_refused_by_cancel", ir.VerdictPolicyRefused, 0, setCancel},
 		{"unordered_channel_closed", ir.VerdictChannelClosed, 0, nil},

@@ -172,9 +172,11 @@ func (c *handlerContext) Ledgers() []string { return listLedgerNames(c.host.bloc
 
 func listLedgerNames(current *registry.Registry) []string {
 	ledgers := current.Records().Ledgers
-	names := make([]string, len(ledgers))
+	names := make([]string, 0, len(ledgers))
 	for index := range ledgers {
-		names[index] = ledgers[index].Name
+		if ledgers[index].Phase == registry.PhaseActive {
+			names = append(names, ledgers[index].Name)
+		}
 	}
 	return names
 }

@@ -140,7 +140,8 @@ func (d *Destination) ReceiveAttempt(packet *ir.Packet, header *ir.Header) *ir.E
 			"attempt %d repeats a message that is %s already; the outcome is reported again",
 			attempt.Number, verdict)
 	}
-	if attempt.Kind == ir.KindExpire && d.block.Time <= header.Deadline {
+	if attempt.Kind == ir.KindExpire && d.block.Time <= header.Deadline &&
+		d.block.Registry.GetPhase(source, d.block.LedgerID) != registry.PhaseCancelling {
 		return ir.Errorf(ir.CodeNotExpired, "the deadline %d has not passed at %d", header.Deadline, d.block.Time)
 	}
 	if d.historyErr != nil {
@@ -154,7 +155,7 @@ func (d *Destination) findFailure(packet *ir.Packet, header *ir.Header) ir.Verdi
 	switch {
 	case d.block.Time > header.Deadline:
 		return ir.VerdictExpired
-	case packet.Attempt.Kind == ir.KindCancel:
+	case packet.Attempt.Kind == ir.KindCancel, packet.Attempt.Kind == ir.KindExpire: // the latter only in a retirement
 		return ir.VerdictCancelled
 	}
 	record := d.block.Registry.GetApplication(header.ID.Application)

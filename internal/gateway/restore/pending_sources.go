@@ -6,11 +6,14 @@ import (
 	"github.com/fallowmere/hopgate/internal/gateway/streamrules"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 // ListPendingSources implements the method of linkquery.Server.
 func (t *Tracker) ListPendingSources() []ir.LedgerID {
-	return slices.Clone(t.state.PendingSources)
+	return slices.DeleteFunc(slices.Clone(t.state.PendingSources), func(source ir.LedgerID) bool {
+		return t.block.Registry.GetPhase(source, t.block.LedgerID) == registry.PhaseRetired
+	})
 }
 
 // CheckStreamEnds refuses ends that this incarnation does not wait for.

@@ -93,17 +93,17 @@ func (s *Scheduler) GetNextWake() ir.Time {
 	}
 	for _, stream := range s.streams {
 		for _, group := range stream.Groups {
-			wake = min(wake, s.getWakeTime(group))
+			wake = min(wake, s.getWakeTime(stream, group))
 		}
 	}
 	return wake
 }
 
-func (s *Scheduler) getWakeTime(group *Group) ir.Time {
+func (s *Scheduler) getWakeTime(stream *Stream, group *Group) ir.Time {
 	switch {
 	case len(group.Flights) == 0:
 		return ir.Never
-	case len(group.Requests) > 0 || s.isOutdated(group):
+	case len(group.Requests) > 0 || s.isOutdated(group) || s.isEndedByRetirement(stream, group):
 		return s.block.Time
 	}
 	return min(group.CheckAt, group.ProbeAt, group.Expiry.At)
@@ -134,7 +134,7 @@ func (s *Scheduler) serviceGroups() {
 	dueByOwner := map[string][]streamGroup{}
 	for _, stream := range s.streams {
 		for _, group := range stream.Groups {
-			if s.getWakeTime(group) <= s.block.Time {
+			if s.getWakeTime(stream, group) <= s.block.Time {
 				dueByOwner[group.Owner] = append(dueByOwner[group.Owner], streamGroup{stream, group})
 			}
 		}
@@ -155,6 +155,10 @@ func (s *Scheduler) serviceGroups() {
 }
 
 func (s *Scheduler) serviceGroup(stream *Stream, group *Group) {
+	if s.isEndedByRetirement(stream, group) {
+		s.endMessages(stream, group)
+		return
+	}
 	s.UpdateRoute(stream, group)
 	s.makeRequestedAttempts(stream, group)
 	if stream.messages.IsSettling() { // A message whose acknowledgement only waits for a budget is not overdue.

@@ -110,6 +110,8 @@ func (s *Source) checkSendLimits(plan *sendPlan, send *ir.Send, timeout ir.Durat
 			ir.MaxTimeout)
 	case len(plan.sends) >= ir.MaxOperations:
 		return ir.Errorf(ir.CodeTooLarge, "one handler sends at most %d messages", ir.MaxOperations)
+	case s.block.Registry.GetPhase(s.block.LedgerID, send.Destination) != registry.PhaseActive:
+		return s.block.Registry.CheckActive(s.block.LedgerID, send.Destination)
 	case s.block.Ledger.Paused:
 		return ir.Errorf(ir.CodePaused, "%s is paused; `hopgate ledger resume` lifts that", s.block.Ledger.Name)
 	case s.state.BacklogBytes+planBytes > s.block.Limits.BacklogBytes:

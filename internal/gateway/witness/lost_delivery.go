@@ -194,7 +194,7 @@ func (e *Evidence) ApplyDismissal(dismissal *ir.EvidenceDismissal) {
 		dismissed.WitnessTimes = map[ir.LedgerID]ir.Time{}
 	}
 	var witnesses []ir.LedgerID
-	for _, record := range e.block.Registry.Records().Ledgers {
+	for _, record := range e.block.Registry.GetAllRecords().Ledgers {
 		if slices.Contains(dismissal.StatementHashes, hashWitness(record.ID)) {
 			witnesses, dismissed.WitnessTimes[record.ID] = append(witnesses, record.ID), e.block.Time
 		}

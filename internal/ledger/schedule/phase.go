@@ -13,7 +13,7 @@ import (
 // same primary relayer. That relayer then asks each attestor once per tick for all of them.
 func FindGroup(current *registry.Registry, ledger ir.LedgerID) int {
 	var relayers []string
-	for _, record := range current.Records().Ledgers {
+	for _, record := range current.GetAllRecords().Ledgers {
 		var relayer string
 		if len(record.Relayers) > 0 {
 			relayer = record.Relayers[0]

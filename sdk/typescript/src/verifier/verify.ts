@@ -73,7 +73,7 @@ function isVerdictAllowed(verdict: Verdict, { header, attempt: { kind }, checkpo
     case "expired":
       return checkpoint.time > header.deadline;
     case "cancelled":
-      return kind === "cancel";
+      return kind === "cancel" || (kind === "expire" && checkpoint.time <= header.deadline); // a retirement
     case "policy_refused":
       return kind === "deliver";
     case "channel_closed":

@@ -1,0 +1,104 @@
+package gateway_test
+
+import (
+	"testing"
+
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+func (f *fixture) setPhaseOfHub(phase registry.Phase) {
+	f.t.Helper()
+	changes := registry.Records{PhaseChange: &registry.PhaseChange{Ledger: hub, Phase: phase}}
+	for _, profile := range f.Registry.GetOutbound(hub) {
+		if link := *profile.Link; phase == registry.PhaseRetired {
+			link.Removed = true
+			changes.Links = append(changes.Links, link)
+		}
+	}
+	f.Revise(changes)
+}
+
+func TestDrainingLedgerSettlesSavedMessagesAndTakesNoNewOnes(t *testing.T) {
+	f := newFixture(t)
+	link := f.GetLink("alpha", "hub")
+	link.IsCut = true
+	inbound, outbound := f.alpha.Send(3, newSend(hub)), f.hub.Send(3, newSend(rollup))
+	f.setPhaseOfHub(registry.PhaseDraining)
+	expectCode(t, f.alpha.Execute(newSend(hub))[0].Err, ir.CodeNoPath)
+	expectCode(t, f.hub.Execute(newSend(alpha))[0].Err, ir.CodeNoPath)
+	link.IsCut = false
+	transit := f.alpha.Send(1, newSend(beta))[0]
+	f.Settle(ir.Minute)
+	f.expectVerdict(ir.VerdictExecuted, append(inbound, outbound...)...)
+	expectEqual(t, "the intermediate ledger", f.Verify(f.Prove(transit)).Hops[0].To, "bypass")
+
+	f.setPhaseOfHub(registry.PhaseActive)
+	resumed := f.alpha.Send(1, newSend(hub))
+	f.Finish(ir.Minute)
+	f.expectVerdict(ir.VerdictExecuted, resumed...)
+}
+
+func TestCancellingPhaseDecidesEveryMessageWithoutAPath(t *testing.T) {
+	f := newFixture(t)
+	deferral := newSend(hub)
+	deferral.Payload = []byte("await:key")
+	deferred := f.alpha.Send(1, deferral)
+	f.GetLink("hub", "alpha").IsCut = true // The outcome of executed stays at hub.
+	executed := f.alpha.Send(2, newSend(hub))
+	f.Run(2 * ir.Second)
+	f.GetLink("alpha", "hub").IsCut, f.GetLink("hub", "beta").IsCut = true, true
+	orderedSend := newOrderedSend("c")
+	orderedSend.Destination = hub
+	ordered, outbound := f.alpha.Send(3, orderedSend), f.hub.Send(2, newSend(beta))
+	bulk := append(f.alpha.Send(1000, newSend(hub)), f.alpha.Send(100, newSend(hub))...)
+	f.setPhaseOfHub(registry.PhaseCancelling)
+	f.Settle(ir.Minute)
+	f.expectVerdict(ir.VerdictExecuted, executed...)
+	f.expectVerdict(ir.VerdictCancelled, deferred[0], ordered[0], outbound[0], outbound[1], bulk[0], bulk[1099])
+	f.expectVerdict(ir.VerdictChannelClosed, ordered[1:]...)
+	earlyProof := f.Prove(bulk[0])
+
+	f.setPhaseOfHub(registry.PhaseRetired)
+	f.Verify(earlyProof)
+	for _, id := range []ir.MessageID{executed[0], deferred[0], outbound[0]} {
+		f.Verify(f.Prove(id))
+	}
+	expectEqual(t, "the execution count", f.Finish(ir.Minute).Executed, 2)
+}
+
+func TestSettlementLinkCancelsNothingOutsideARetirement(t *testing.T) {
+	f := newFixture(t)
+	f.GetLink("alpha", "hub").IsCut = true
+	id := f.alpha.Send(1, newSend(hub))[0]
+	// Only the source gets the revision.
+	revision := f.SignRevision(registry.Records{PhaseChange: &registry.PhaseChange{Ledger: hub, Phase: registry.PhaseCancelling}})
+	expectCode(t, f.alpha.Submit(revision.Encode(), nil), "")
+	f.RunUntil(ir.Minute, "the refusal", func() bool { return f.countRefusals(hub, ir.CodeNotExpired) > 0 })
+	expectEqual(t, "the verdict", f.getVerdict(id), 0)
+	expectCode(t, f.hub.Submit(revision.Encode(), nil), "")
+	f.Settle(ir.Minute)
+	f.expectVerdict(ir.VerdictCancelled, id)
+}
+
+func TestMessageToALostRetiredLedgerNeedsAResolution(t *testing.T) {
+	f := newFixture(t)
+	f.GetLink("hub", "alpha").IsCut = true
+	shortSend := newSend(hub)
+	shortSend.Timeout = 3 * ir.Second
+	ids := append(f.alpha.Send(1, newSend(hub)), f.alpha.Send(1, shortSend)...)
+	f.Run(ir.Second)
+	f.hub.IsDown = true
+	f.Run(5 * ir.Second) // The second message now waits on the settlement link.
+	f.setPhaseOfHub(registry.PhaseRetired)
+	f.Run(ir.Second)
+	expectEqual(t, "the count of unknown outcomes", f.alpha.GetOverview(f.Now).Streams[0].NeedsResolution, 2)
+	expectEqual(t, "the time of the next timer", f.alpha.GetNextWake(), ir.Never)
+	for _, outbox := range f.alpha.ListOutboxes() {
+		expectEqual(t, "the end of an outbox", outbox.Next, outbox.First)
+	}
+	for _, id := range ids {
+		expectCode(t, f.alpha.Execute(&ir.Resolve{ID: id, Outcome: ir.Outcome{Verdict: ir.VerdictExecuted}})[0].Err, "")
+	}
+	expectEqual(t, "the backlog's size", f.alpha.GetOverview(f.Now).BacklogBytes, 0)
+}

@@ -1,0 +1,124 @@
+package registry
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// Phase is a ledger's position in its retirement. It only increases, except that PhaseDraining may return to
+// PhaseActive.
+type Phase uint8
+
+// Phases.
+const (
+	PhaseActive Phase = iota
+	// PhaseDraining refuses new messages from, to and through the ledger. Those that are saved continue.
+	PhaseDraining
+	// PhaseCancelling also cancels the undecided messages from and to the ledger, over settlement links.
+	PhaseCancelling
+	// PhaseRetired ledgers have no link, not even a settlement link. An unsettled message from or to one has an
+	// unknown outcome.
+	PhaseRetired
+)
+
+var phaseNames = [...]string{"active", "draining", "cancelling", "retired"}
+
+// String implements fmt.Stringer.
+func (p Phase) String() string { return phaseNames[p] }
+
+// PhaseChange sets the Phase of a ledger. It needs rules version 4.
+type PhaseChange struct {
+	Ledger ir.LedgerID
+	Phase  Phase
+}
+
+// phasePrefixFormat follows the term in the signed description of a revision with a PhaseChange. A JSON key would
+// make that revision invalid for the verifiers and SDKs of earlier releases, to which the ledger only loses its links.
+const phasePrefixFormat = "ledger %d, phase %d: "
+
+func (c *PhaseChange) formatPrefix() string {
+	if c == nil {
+		return ""
+	}
+	return fmt.Sprintf(phasePrefixFormat, c.Ledger, c.Phase)
+}
+
+// cutPhaseChange moves the prefix of the description into PhaseChange.
+func (r *Revision) cutPhaseChange() {
+	change := &PhaseChange{}
+	_, _ = fmt.Sscanf(r.Description, phasePrefixFormat, &change.Ledger, &change.Phase) // A failed or inexact scan gives another prefix.
+	if text, hasChange := strings.CutPrefix(r.Description, change.formatPrefix()); hasChange {
+		r.PhaseChange, r.Description = change, text
+	}
+}
+
+// mergePhases gives each of ledgers its phase in r, or that of change, which may be nil.
+func (r *Registry) mergePhases(ledgers []Ledger, change *PhaseChange) error {
+	for index := range ledgers {
+		ledger := &ledgers[index]
+		ledger.Phase = r.GetPhase(ledger.ID)
+		if change == nil || change.Ledger != ledger.ID {
+			continue
+		}
+		if !ledger.HasRulesV4() {
+			return fmt.Errorf("ledger %q: a retirement needs rules version 4", ledger.Name)
+		}
+		if change.Phase > PhaseRetired || change.Phase < ledger.Phase && ledger.Phase != PhaseDraining {
+			return fmt.Errorf("ledger %q: phase %d cannot follow phase %d", ledger.Name, change.Phase, ledger.Phase)
+		}
+		ledger.Phase, change = change.Phase, nil
+	}
+	if change != nil {
+		return fmt.Errorf("the phase changes for the unknown ledger %d", change.Ledger)
+	}
+	return nil
+}
+
+// omitRetired sets the result of Records, and fails if a retired ledger is still needed.
+func (r *Registry) omitRetired() error {
+	r.serving = r.records
+	for _, ledger := range r.records.Ledgers {
+		if ledger.Phase != PhaseRetired {
+			continue
+		}
+		if sequencer := r.GetSequencer(); len(r.ListNeighbours(ledger.ID)) > 0 || sequencer != nil && sequencer.ID == ledger.ID {
+			return fmt.Errorf("ledger %q is retired, so it can neither have a link nor be the sequencer", ledger.Name)
+		}
+		replicas := r.keySets[ledger.Validators].Members
+		r.serving.Ledgers = omitRecords(r.serving.Ledgers, func(l Ledger) bool { return l.ID == ledger.ID })
+		r.serving.KeySets = omitRecords(r.serving.KeySets, func(k KeySet) bool { return k.Name == ledger.Validators })
+		r.serving.Processes = omitRecords(r.serving.Processes, func(p Process) bool { return slices.Contains(replicas, p.Name) })
+	}
+	return nil
+}
+
+func omitRecords[T any](records []T, isOmitted func(T) bool) []T {
+	return slices.DeleteFunc(slices.Clone(records), isOmitted)
+}
+
+// GetPhase returns the highest phase of the ledgers with ids. That of an unknown ledger is PhaseActive.
+func (r *Registry) GetPhase(ids ...ir.LedgerID) (phase Phase) {
+	for _, id := range ids {
+		if ledger := r.ledgers.get(id); ledger != nil {
+			phase = max(phase, ledger.Phase)
+		}
+	}
+	return phase
+}
+
+// CheckActive fails with ir.CodeNoPath if one of the ledgers with ids takes no new messages.
+func (r *Registry) CheckActive(ids ...ir.LedgerID) *ir.Error {
+	for _, id := range ids {
+		switch r.GetPhase(id) {
+		case PhaseActive:
+		case PhaseRetired:
+			return ir.Errorf(ir.CodeNoPath, "ledger %s is retired", r.GetLedgerName(id))
+		default:
+			return ir.Errorf(ir.CodeNoPath, "ledger %s is being retired, and neither sends nor receives new messages", r.GetLedgerName(id))
+		}
+	}
+	return nil
+}
