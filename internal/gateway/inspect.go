@@ -113,7 +113,7 @@ func (g *Gateway) GetSequences(stream ir.Stream, known *inspect.Sequences) (insp
 	if sequences.Count == known.Count && sequences.Next == known.Next {
 		return sequences, false
 	}
-	sequences.Above = verdicts.Above.Clone()
+	sequences.Above = verdicts.Above.GetBitmap().Clone()
 	for _, unknown := range verdicts.Unknown {
 		if unknown.First > verdicts.Watermark {
 			sequences.Ranges = append(sequences.Ranges, unknown.First, unknown.End-unknown.First)

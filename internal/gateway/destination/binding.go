@@ -50,7 +50,7 @@ func (d *Destination) PruneDigests() {
 // MigrateOutcomes records which messages were decided under rules version 1.
 func (d *Destination) MigrateOutcomes() {
 	for _, stream := range d.state.InStreams {
-		stream.Unbound.Bitmap = *stream.Decided.Above.Clone()
+		stream.Unbound = *stream.Decided.Above.Clone()
 		stream.Unbound.AddRange(1, stream.Decided.Watermark+1)
 		stream.SourceSettled = 0 // format 1 lacks it, so it depends on how many blocks the replica has replayed
 	}

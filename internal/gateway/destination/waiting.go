@@ -57,8 +57,8 @@ func (d *Destination) markReady(stream *inStream, sequence uint64) {
 
 // recheckWaiting schedules every waiting message of stream, for verdicts that were added without a decision.
 func (d *Destination) recheckWaiting(stream *inStream) {
-	stream.Waiting.Ready.Or(&stream.Waiting.Early.Bitmap)
-	stream.Waiting.Ready.Or(&stream.Waiting.Deferred.Bitmap)
+	stream.Waiting.Ready.Or(&stream.Waiting.Early)
+	stream.Waiting.Ready.Or(&stream.Waiting.Deferred)
 	d.mayHaveReady = true
 }
 

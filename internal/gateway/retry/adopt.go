@@ -33,23 +33,23 @@ func (s *Scheduler) AdoptGroup(stream *Stream, former FormerGroup) *Group {
 	if former.Route != former.Preferred {
 		s.failPath(stream, stream.openPath(former.Preferred.Path), s.block.Time, conditionDown, minHoldDown)
 	}
-	if group.Unsettled.Or(&former.Unsettled.Bitmap); former.NeedsResolution || former.Unsettled.IsEmpty() {
+	if group.Unsettled.Or(&former.Unsettled); former.NeedsResolution || former.Unsettled.IsEmpty() {
 		return group
 	}
 	state := stateSent
 	switch {
 	case former.IsDeferred:
 		state = stateStored
-		group.Deferred.Or(&former.Unsettled.Bitmap)
+		group.Deferred.Or(&former.Unsettled)
 	case former.IsOverdue || former.IsSettlement || former.NoPath != nil:
 		state = stateQueued
 	}
 	f := group.openFlight(state, inspect.AttemptStatus{Number: 1, Path: former.Route.Path})
-	f.Sequences.Or(&former.Unsettled.Bitmap)
-	former.Dropped.And(&former.Unsettled.Bitmap)
+	f.Sequences.Or(&former.Unsettled)
+	former.Dropped.And(&former.Unsettled)
 	if !former.Dropped.IsEmpty() {
-		group.openFlight(stateDropped, f.Attempt).Sequences.Or(&former.Dropped.Bitmap)
-		f.Sequences.AndNot(&former.Dropped.Bitmap)
+		group.openFlight(stateDropped, f.Attempt).Sequences.Or(former.Dropped)
+		f.Sequences.AndNot(former.Dropped)
 		group.dropIfEmpty(f)
 	}
 	if !former.IsSettlement {
@@ -60,5 +60,5 @@ func (s *Scheduler) AdoptGroup(stream *Stream, former FormerGroup) *Group {
 
 // AdoptRequest takes over the attempts of sequences that clients have requested under earlier rules.
 func (group *Group) AdoptRequest(path ir.Path, sequences *seqset.Set) {
-	group.openRequest(path).Sequences.Or(&sequences.Bitmap)
+	group.openRequest(path).Sequences.Or(sequences)
 }

@@ -162,11 +162,11 @@ func (f *fixture) checkFlights() {
 			if listed.Sequences.IsEmpty() {
 				f.t.Fatalf("a flight in state %s is empty", stateNames[listed.State])
 			}
-			union.Or(&listed.Sequences.Bitmap)
+			union.Or(&listed.Sequences)
 			count += listed.Sequences.GetCardinality()
 		}
-		if count != group.Unsettled.GetCardinality() || !union.Equals(&group.Unsettled.Bitmap) {
-			f.t.Fatalf("the flights have %d messages %v, expected %v", count, union.ToArray(), group.Unsettled.ToArray())
+		if count != group.Unsettled.GetCardinality() || !union.GetBitmap().Equals(group.Unsettled.GetBitmap()) {
+			f.t.Fatalf("the flights have %d messages %v, expected %v", count, union.GetBitmap().ToArray(), group.Unsettled.GetBitmap().ToArray())
 		}
 	}
 }

@@ -135,7 +135,7 @@ func (s *Scheduler) queueDropped(group *Group) {
 	var dropped seqset.Set
 	for _, f := range group.Flights {
 		if f.State == stateDropped {
-			dropped.Or(&f.Sequences.Bitmap)
+			dropped.Or(&f.Sequences)
 		}
 	}
 	if dropped.IsEmpty() {

@@ -31,7 +31,7 @@ func (s *Scheduler) hasRecentDrops(stream *GroupedStream, group *Group) bool {
 // resendDropped adds one block's worth of a deferred group's dropped messages to a probe, in round-robin order.
 // The destination reports those that it drops again.
 func (s *Scheduler) resendDropped(stream *GroupedStream, group *Group, probe *retryPass) {
-	group.Dropped.And(&group.Unsettled.Bitmap)
+	group.Dropped.And(&group.Unsettled)
 	group.Dropped.RemoveRange(0, probe.Next)
 	for count := 0; count < maxRetriesPerBlock && !group.Dropped.IsEmpty() && s.canRetry(stream, group.Owner); count++ {
 		if group.NextDropped > group.Dropped.Maximum() {

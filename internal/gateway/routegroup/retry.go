@@ -301,7 +301,7 @@ func (s *Scheduler) resendThrough(stream *GroupedStream, group *Group, through u
 	resend, addedCount := group.Retry.Resend, group.Retry.Extension.AddedCount
 	limit := addedCount + max(maxRetriesPerBlock, addedCount/2)
 	group.Retry.Extension.AddedCount = 0
-	iterator := group.Unsettled.Iterator()
+	iterator := group.Unsettled.GetBitmap().Iterator()
 	for iterator.AdvanceIfNeeded(resend.Next); limit > 0; limit-- {
 		if !iterator.HasNext() || iterator.PeekNext() > through {
 			return true

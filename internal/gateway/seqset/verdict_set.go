@@ -110,9 +110,9 @@ func (v *VerdictSet) AddUnknown(first, end uint64) {
 		return
 	}
 	if !v.Above.IsEmpty() && v.Above.Maximum() >= added.First { // never at a source, where the copy has no budget
-		added.Except.Bitmap = *v.Above.Clone()
+		added.Except = *v.Above.Clone()
 		v.Above.RemoveRange(added.First, end)
-		added.Except.AndNot(&v.Above.Bitmap)
+		added.Except.AndNot(&v.Above)
 	}
 	v.Unknown = append(v.Unknown, added)
 	v.advanceWatermark()

@@ -65,7 +65,7 @@ func (s *Source) startScan(
 	scan := &unsettledScan{stream: stream}
 	for _, group := range stream.listGroups() {
 		if group.NeedsResolution || !filter.NeedsResolutionOnly {
-			scan.sequences.Or(&group.Unsettled.Bitmap)
+			scan.sequences.Or(&group.Unsettled)
 		}
 	}
 	getSequence := func(rank uint64) uint64 {
@@ -127,7 +127,7 @@ func (s *Source) ReadUnsettledPage(
 			page.Statuses = append(page.Statuses, *oldest.status)
 		case now.Sub(oldest.status.Attempts[0].Time) <= retry.OverdueSlack:
 			// No round trip is shorter, so the group's later messages are not overdue, whatever paths they took.
-			oldest.sequences.AndNot(&group.Unsettled.Bitmap)
+			oldest.sequences.AndNot(&group.Unsettled)
 		default:
 			skippedCount++
 		}
