@@ -9,13 +9,14 @@ linters:
       # The rows are those of docs/architecture.md. Rows 1 to 5 list what they may import, so a new package needs a row.
       rules:
         row1:
-          files: ["!$test", "**/{app,event,ir,merkle,registry,signature}/*.go", "**/internal/{actor,arena,jsontree,share,shorthash,stage,statemachine,wire}/*.go"]
+          files: ["!$test", "**/{app,event,ir,merkle,registry,signature}/*.go", "**/internal/{actor,arena,balance,jsontree,share,shorthash,stage,statemachine,wire}/*.go"]
           list-mode: lax
           allow:
             - github.com/fallowmere/hopgate/app$
             - github.com/fallowmere/hopgate/event
             - github.com/fallowmere/hopgate/internal/actor$
             - github.com/fallowmere/hopgate/internal/arena
+            - github.com/fallowmere/hopgate/internal/balance
             - github.com/fallowmere/hopgate/internal/jsontree
             - github.com/fallowmere/hopgate/internal/share
             - github.com/fallowmere/hopgate/internal/shorthash
@@ -36,6 +37,7 @@ linters:
             - github.com/fallowmere/hopgate/event
             - github.com/fallowmere/hopgate/internal/actor$
             - github.com/fallowmere/hopgate/internal/arena
+            - github.com/fallowmere/hopgate/internal/balance
             - github.com/fallowmere/hopgate/internal/jsontree
             - github.com/fallowmere/hopgate/internal/share
             - github.com/fallowmere/hopgate/internal/shorthash
@@ -60,6 +62,7 @@ linters:
             - github.com/fallowmere/hopgate/event
             - github.com/fallowmere/hopgate/internal/actor$
             - github.com/fallowmere/hopgate/internal/arena
+            - github.com/fallowmere/hopgate/internal/balance
             - github.com/fallowmere/hopgate/internal/gateway
             - github.com/fallowmere/hopgate/internal/inspect
             - github.com/fallowmere/hopgate/internal/jsontree
@@ -103,6 +106,7 @@ linters:
             - github.com/fallowmere/hopgate/event
             - github.com/fallowmere/hopgate/internal/actor$
             - github.com/fallowmere/hopgate/internal/arena
+            - github.com/fallowmere/hopgate/internal/balance
             - github.com/fallowmere/hopgate/internal/atomicfile
             - github.com/fallowmere/hopgate/internal/fileid
             - github.com/fallowmere/hopgate/internal/jsontree
@@ -136,6 +140,7 @@ linters:
             - github.com/fallowmere/hopgate/event
             - github.com/fallowmere/hopgate/internal/actor$
             - github.com/fallowmere/hopgate/internal/arena
+            - github.com/fallowmere/hopgate/internal/balance
             - github.com/fallowmere/hopgate/internal/agent
             - github.com/fallowmere/hopgate/internal/api
             - github.com/fallowmere/hopgate/internal/archive
@@ -193,7 +198,7 @@ linters:
             - { pkg: github.com/fallowmere/hopgate/protocol/protocoltest, desc: only tests import row 8 }
             - { pkg: github.com/fallowmere/hopgate/test/, desc: only tests import row 8 }
         pure:
-          files: ["!$test", "**/{app,event,ir,merkle,registry,signature}/*.go", "**/internal/{actor,arena,jsontree,share,shorthash,stage,statemachine,wire}/*.go", "**/{proofjson,verifier}/*.go", "**/protocol/**", "**/apps/**", "**/internal/{gateway,inspect,linkquery,linkstate,outcomelog,routing}/**", "!**/internal/gateway/gatewaytest/*.go", "**/client/internal/ordering/*.go", "!**/internal/actor/*.go"]
+          files: ["!$test", "**/{app,event,ir,merkle,registry,signature}/*.go", "**/internal/{actor,arena,balance,jsontree,share,shorthash,stage,statemachine,wire}/*.go", "**/{proofjson,verifier}/*.go", "**/protocol/**", "**/apps/**", "**/internal/{gateway,inspect,linkquery,linkstate,outcomelog,routing}/**", "!**/internal/gateway/gatewaytest/*.go", "**/client/internal/ordering/*.go", "!**/internal/actor/*.go"]
           list-mode: lax
           deny:
             - { pkg: net, desc: rows 1 to 3 do no I/O }
@@ -221,7 +226,7 @@ linters:
       - linters: [forbidigo]
         path: _test\.go$
       - linters: [forbidigo]
-        path-except: ^(app|apps|client/internal/ordering|event|ir|merkle|proofjson|protocol|registry|signature|verifier|internal/(agent|agents|gateway|inspect|jsontree|ledger|linkquery|linkstate|outcomelog|relayer|routing|share|stage|statemachine|wire))/
+        path-except: ^(app|apps|client/internal/ordering|event|ir|merkle|proofjson|protocol|registry|signature|verifier|internal/(agent|agents|balance|gateway|inspect|jsontree|ledger|linkquery|linkstate|outcomelog|relayer|routing|share|stage|statemachine|wire))/
 formatters:
   enable: [gofmt]
 issues:

@@ -1,0 +1,94 @@
+// Package balance decides when a role, such as a ledger's leadership, moves to a process on another machine.
+//
+// The holder of a role decides alone, from the reports of the processes that could replace it. Reports are hints:
+// a wrong one costs time, never safety. journal/leader-balancing.md has the options and the measurements.
+package balance
+
+import (
+	"math"
+	"time"
+
+	"github.com/fallowmere/hopgate/internal/actor"
+	"github.com/fallowmere/hopgate/internal/wire"
+)
+
+const (
+	// maxDelay bounds each delay of a report, so that one long stall does not dominate MeanLocalDelay.
+	maxDelay = time.Second
+	// meanPeriod is the time constant of the moving averages.
+	meanPeriod = 8 * time.Second
+	// maxCountedCores bounds the base of a pressure: with that many idle cores, no thread waits.
+	maxCountedCores = 4
+	// A report encodes each number as a multiple of 1/numberScale, up to maxNumber.
+	numberScale, maxNumber = 1000, 1 << 16
+)
+
+// Report is what a process has measured of itself and of its machine.
+type Report struct {
+	actor.Load
+	// NetworkDelay is the round-trip time to the peers that the role needs.
+	NetworkDelay time.Duration
+	// LocalDelay is the time that the process's own disk and backlog add.
+	LocalDelay time.Duration
+	// MeanUtilization and MeanLocalDelay are moving averages. A move needs a cause in both the current and the mean
+	// values, because a throttled disk or a busy CPU has pauses.
+	MeanUtilization float64
+	MeanLocalDelay  time.Duration
+}
+
+// Sampler produces the reports of one process. The zero value is valid.
+type Sampler struct {
+	report    Report
+	sampledAt time.Duration
+}
+
+// AddSample returns the report with the measurements at the monotonic time now.
+func (s *Sampler) AddSample(load actor.Load, networkDelay, localDelay, now time.Duration) Report {
+	r, interval := &s.report, now-s.sampledAt
+	if r.Cores == 0 {
+		r.MeanUtilization = load.Utilization
+	}
+	r.Load, r.NetworkDelay, r.LocalDelay = load, min(networkDelay, maxDelay), min(localDelay, maxDelay)
+	weight := -math.Expm1(-float64(interval) / float64(meanPeriod))
+	r.MeanUtilization += weight * (r.Utilization - r.MeanUtilization)
+	r.MeanLocalDelay += time.Duration(weight * float64(r.LocalDelay-r.MeanLocalDelay))
+	s.sampledAt = now
+	return *r
+}
+
+func (r *Report) listNumbers() [6]*float64 {
+	return [...]*float64{&r.Cores, &r.Utilization, &r.OwnCores, &r.RunQueueRatio, &r.LoopBusyFraction, &r.MeanUtilization}
+}
+
+func (r *Report) listDelays() [3]*time.Duration {
+	return [...]*time.Duration{&r.NetworkDelay, &r.LocalDelay, &r.MeanLocalDelay}
+}
+
+// Append appends the report's encoding.
+func (r *Report) Append(buffer []byte) []byte {
+	for _, number := range r.listNumbers() {
+		buffer = wire.AppendUint(buffer, uint64(math.Round(min(*number, maxNumber)*numberScale)))
+	}
+	for _, delay := range r.listDelays() {
+		buffer = wire.AppendUint(buffer, *delay)
+	}
+	return buffer
+}
+
+// ReadReport decodes the result of Append.
+func ReadReport(reader *wire.Reader) (r Report) {
+	for _, number := range r.listNumbers() {
+		*number = float64(reader.Bounded(maxNumber*numberScale)) / numberScale
+	}
+	for _, delay := range r.listDelays() {
+		*delay = time.Duration(reader.Bounded(uint64(maxDelay)))
+	}
+	return r
+}
+
+// getPressure returns the fraction of the machine's counted cores that is in use at utilization with addedCores of
+// further work. It exceeds 1 if that work does not fit.
+func (r *Report) getPressure(utilization, addedCores float64) float64 {
+	counted := min(r.Cores, maxCountedCores)
+	return max(1-(r.Cores*(1-utilization)-addedCores)/counted, 0)
+}
