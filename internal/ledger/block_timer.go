@@ -80,7 +80,7 @@ func (p *proposer) advanceBlockTimer() {
 // getEmptyBlockDeadline returns the monotonic time of the next regular block that needs no transaction.
 func (p *proposer) getEmptyBlockDeadline() time.Duration {
 	switch r := p.replica; {
-	case p.witnesses.isCheckingTime() || r.awaitsWitnessTime():
+	case p.witnesses.isCheckingTime() || r.awaitsWitnessTime() || p.handover.successor != nil:
 	case r.clock.hasUnsavedStep || p.witnesses.needsServiceBlock() || p.witnesses.hasUnannouncedMember():
 		return p.scheduler.GetContinuationDeadline()
 	case p.witnesses.isWaiting():

@@ -340,6 +340,7 @@ func (r *Replica) startLogWrite() {
 			return
 		}
 		c.isWriting = false
+		r.balancer.lastWriteDuration, r.balancer.lastWriteAt = r.env.Elapsed()-c.writeStartedAt, r.env.Elapsed()
 		r.recordWrittenState(state)
 		c.writtenIndex = r.getLastIssuedIndex()
 		r.election.stalledTickCount = 0

@@ -149,6 +149,7 @@ func (r *Replica) handleLeaderChange(leaderID uint64) {
 		r.leader = r.members[leaderID-1]
 		r.election.termLeader = r.leader
 		r.reportRunning()
+		r.balancer.recordLeaderChange(r.env.Elapsed())
 		r.counters.LeaderChanges++
 		r.env.Logger().Info("new leader", "ledger", r.config.Ledger, "leader", r.leader.name, "term", r.hardState.Term)
 	}
@@ -216,6 +217,7 @@ func (r *Replica) handleHeartbeatTimer() {
 	}
 	r.checkApplyProgress()
 	r.checkTickLateness(lateness)
+	r.balancer.handleTick(r)
 	r.shareRoster()
 	r.reportProvenIndex()
 	r.updateQuorumClock()
@@ -280,6 +282,10 @@ func (r *Replica) handOverLeadership() {
 		}
 	})
 	if successor != raft.None {
-		r.sendRaftMessage(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), To: &successor, Term: new(r.hardState.Term)})
+		r.requestCampaign(successor)
 	}
+}
+
+func (r *Replica) requestCampaign(raftID uint64) {
+	r.sendRaftMessage(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), To: &raftID, Term: new(r.hardState.Term)})
 }

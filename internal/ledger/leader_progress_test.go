@@ -94,9 +94,9 @@ func TestFailoverReadsPendingBlocksInBoundedEvents(t *testing.T) {
 		if maxEventBytes > maxScanBytes+maxBlockSize {
 			t.Fatalf("one event read %d bytes of the log", maxEventBytes)
 		}
-		g.expectCode(early, ir.CodeOverloaded)
 		late := g.submitNext(successor)
 		g.world.RunFor(time.Minute)
+		g.expectCode(early, "")
 		g.expectCode(late, "")
 	})
 }

@@ -20,7 +20,7 @@ func (r *Replica) GetTime() ir.Time { return r.getNextBlockTime() }
 // It returns false unless the replica serves.
 func (r *Replica) Include(transaction []byte) (isIncluded bool) {
 	r.runEvent(func() {
-		if isIncluded = r.isLeading() && r.checkTimeLag() == nil; isIncluded {
+		if isIncluded = r.isLeading() && r.checkTimeLag() == nil && r.proposer.handover.successor == nil; isIncluded {
 			r.proposer.includeOwnTransaction(transaction, statemachine.Timing{MayBeOvertaken: true}, nil)
 		}
 	})

@@ -54,6 +54,9 @@ const (
 	frameRoster
 	// frameCatchUp has a catchUpReport.
 	frameCatchUp
+	// frameLoadQuery has the flags of a request for a frameLoadReport, which has a balance.Report.
+	frameLoadQuery
+	frameLoadReport
 )
 
 // member is a replica's view of a member of its ledger.
@@ -84,6 +87,7 @@ type member struct {
 	verifiedKey ir.PublicKey
 	follower    followerState
 	catchUp     catchUp
+	load        memberLoad
 }
 
 // followerState is what a leader tracks per follower during one term.
@@ -181,6 +185,7 @@ func (r *Replica) receivePeerFrame(peer *member, frame []byte) error {
 		r.clock.limit.allowStep(suspendedTime, now)
 	}
 	peer.clock.addReading(received.clock, isForThisIncarnation, now)
+	peer.load.roundTrip.AddSample(now-peer.clock.minSentAt, now)
 
 	var err error
 	isPollReply := kind == framePollReply || kind == frameExtendedPollReply || kind == frameCopyPollReply
@@ -227,6 +232,10 @@ func (r *Replica) receivePeerFrame(peer *member, frame []byte) error {
 		err = r.receiveOriginalsPresent(reader)
 	case kind == frameCatchUp:
 		err = r.receiveCatchUp(peer, reader)
+	case kind == frameLoadQuery:
+		err = r.balancer.receiveQuery(r, peer, reader)
+	case kind == frameLoadReport:
+		err = peer.load.receiveReport(reader, now)
 	case kind == frameRoster:
 		err = r.receiveRoster(peer, reader)
 	case kind == frameRunning:

@@ -63,6 +63,8 @@ type proposer struct {
 
 	witnesses *witnessPoll
 	scan      admissionScan
+	handover  handover
+	held      heldTransactions
 	// truncationTimer is set by checkUnprovenBlocks.
 	truncationTimer  deadline
 	proofReplication proofReplication
@@ -98,8 +100,10 @@ func (r *Replica) advanceProposer() {
 			p.releaseUncommitted(proposed)
 		}
 	}
+	p.admitHeldTransactions()
 	p.flushReports()
 	p.advanceBlockTimer()
+	p.advanceHandover()
 }
 
 func (r *Replica) startProposer() {
@@ -213,6 +217,7 @@ func (p *proposer) takeWaiters(position logPosition) []waiter {
 func (r *Replica) stopProposer() {
 	r.proposer.timer.stop()
 	r.proposer.scan.timer.stop()
+	r.proposer.handover.timer.stop()
 	r.proposer.witnesses.stop()
 	stopped, unproven := r.proposer, r.takeUnprovenWaiters()
 	r.proposer = proposer{}
@@ -230,4 +235,5 @@ func (r *Replica) stopProposer() {
 			open.waiter.done(nil, r.newNotLeaderError())
 		}
 	}
+	stopped.held.failClients(r.newNotLeaderError())
 }

@@ -63,6 +63,7 @@ type session struct {
 
 	consensus consensus
 	election  election
+	balancer  leaderBalancer
 	proposer  proposer
 	pipeline  pipeline
 	committer committer

@@ -12,14 +12,17 @@ import (
 const rosterTickCount = 5
 
 func (r *Replica) shareRoster() {
-	if r.election.tickCount%rosterTickCount != 0 || !r.isLogSteady() {
-		return
+	if r.election.tickCount%rosterTickCount == 0 && r.isLogSteady() {
+		r.sendRoster(r.peers...)
 	}
+}
+
+func (r *Replica) sendRoster(peers ...*member) {
 	var names []byte
 	for _, agent := range r.subscribers {
 		names = wire.AppendBytes(names, agent.name)
 	}
-	for _, peer := range r.peers {
+	for _, peer := range peers {
 		r.env.Send(peer.name, append(r.startPeerFrame(peer, frameRoster, len(names)), names...))
 	}
 }
@@ -38,11 +41,14 @@ func (r *Replica) receiveRoster(peer *member, reader *wire.Reader) error {
 
 // announceLeadership sends the status to the last roster once this replica leads and serves.
 func (r *Replica) announceLeadership() {
-	if len(r.election.roster) == 0 || !r.isLeading() {
-		return
+	if len(r.election.roster) > 0 && r.isLeading() {
+		r.sendStatusToRoster()
+		r.election.roster = nil
 	}
+}
+
+func (r *Replica) sendStatusToRoster() {
 	for _, name := range r.election.roster {
 		r.env.Send(name, r.encodeStatus())
 	}
-	r.election.roster = nil
 }

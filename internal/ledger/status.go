@@ -46,10 +46,12 @@ type Counters struct {
 	OverloadRefusals uint64
 	Elections        uint64
 	LeaderChanges    uint64
-	LogSyncs         uint64
-	StateCommits     uint64
-	Signatures       uint64
-	Certificates     uint64
+	// Handovers counts this replica's attempts to give the leadership to a member with less load.
+	Handovers    uint64
+	LogSyncs     uint64
+	StateCommits uint64
+	Signatures   uint64
+	Certificates uint64
 	// SignatureTimeouts counts the certificates for which the preferred signers were too slow.
 	SignatureTimeouts  uint64
 	SnapshotsSent      uint64

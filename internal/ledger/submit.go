@@ -23,20 +23,18 @@ const reportFlushDelay = time.Second
 // machine's response when the block is final, or an error. After ir.CodeUnavailable the
 // transaction may or may not take effect; after any other code it does not.
 func (r *Replica) Submit(transaction []byte, done func(response []byte, err *ir.Error)) {
-	var refusal *ir.Error
-	isAdmitted := false
+	isOffered := false
+	refuse := func(refusal *ir.Error) { done(nil, refusal) }
 	r.runEvent(func() {
 		if r.isLeading() || ir.IsRevisionTransaction(transaction) && r.proposer.witnesses.acceptsRevisions() {
-			refusal = r.admitTransaction(transaction, done)
+			r.proposer.offerTransaction(submission{transaction: transaction, done: done, refuse: refuse})
 		} else {
-			refusal = r.newNotLeaderError()
+			refuse(r.newNotLeaderError())
 		}
-		isAdmitted = refusal == nil
+		isOffered = true
 	})
-	if refusal != nil {
-		done(nil, refusal)
-	} else if !isAdmitted {
-		done(nil, r.newUnavailableError("is stopping or reloading its state"))
+	if !isOffered {
+		refuse(r.newUnavailableError("is stopping or reloading its state"))
 	}
 }
 

@@ -38,6 +38,7 @@ func (e emitter) emitReplica(status ledger.Status) {
 	e.emitCounter("replica_overload_refusals_total", "Transactions refused as overloaded.", status.OverloadRefusals)
 	e.emitCounter("replica_elections_total", "Elections that the replica started.", status.Elections)
 	e.emitCounter("replica_leader_changes_total", "Changes of leader that the replica saw.", status.LeaderChanges)
+	e.emitCounter("replica_handovers_total", "Attempts of the replica to give the leadership to a less loaded member.", status.Handovers)
 	e.emitCounter("replica_log_syncs_total", "Syncs of the Raft log to disk.", status.LogSyncs)
 	e.emitCounter("replica_state_commits_total", "Commits of the state to disk.", status.StateCommits)
 	e.emitCounter("replica_certificates_total", "Certificates collected.", status.Certificates)

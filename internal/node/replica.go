@@ -123,6 +123,7 @@ func (n *node) newReplica(env actor.Environment, record *registry.Ledger, disk s
 			n.observeRegistry(machine.GetRegistry())
 			return machine, nil
 		},
+		GetHost:    func(name string) string { return n.newest.Load().GetProcess(name).Host },
 		FindOrigin: func(transaction []byte) (stage.Origin, bool) { return stage.FindOrigin(n.newest.Load(), transaction) },
 		OnBlock: func(machine statemachine.Machine) {
 			n.observeRegistry(machine.(inspect.Gateway).GetRegistry())

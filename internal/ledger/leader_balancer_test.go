@@ -1,0 +1,220 @@
+package ledger
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fallowmere/hopgate/internal/actor"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+var (
+	lightLoad     = actor.Load{Cores: 2, Utilization: 0.3, OwnCores: 0.1, RunQueueRatio: 0.2}
+	saturatedLoad = actor.Load{Cores: 2, Utilization: 1, OwnCores: 0.2, RunQueueRatio: 3}
+)
+
+func useOwnHosts(config *Config) { config.GetHost = func(name string) string { return name } }
+
+// newLoadedGroup returns a group whose machines have lightLoad, and which gets a transaction every 20 ms.
+func newLoadedGroup(t *testing.T, seed uint64, configure func(*Config)) (g *testGroup, leader *testReplica, stopLoad func()) {
+	g = newTestGroup(t, seed, 4+int(seed%4), configure)
+	g.setLoad(lightLoad, g.replicas...)
+	leader, stopLoad = g.waitForLeader(), g.startLoad(20*time.Millisecond)
+	g.world.RunFor(3 * time.Second)
+	return g, leader, stopLoad
+}
+
+func (g *testGroup) setLoad(load actor.Load, replicas ...*testReplica) {
+	for _, replica := range replicas {
+		g.world.SetLoad(replica.name, load)
+	}
+}
+
+// delayFrames delays what replica sends by 100 ms.
+func (g *testGroup) delayFrames(replica *testReplica) {
+	for _, other := range g.getOthers(replica) {
+		g.world.SetLinkDelay(replica.name, other.name, 100*time.Millisecond)
+	}
+}
+
+// saturatedEnvironment starts offloaded work 2 s late, except for log writes, which need no CPU.
+type saturatedEnvironment struct {
+	actor.Environment
+	replica   *testReplica
+	syncCount uint64
+}
+
+func (e *saturatedEnvironment) Offload(work, done func()) {
+	if e.syncCount != e.replica.counters.LogSyncs {
+		e.syncCount = e.replica.counters.LogSyncs
+		e.Environment.Offload(work, done)
+		return
+	}
+	e.After(2*time.Second, func() { e.Environment.Offload(work, done) })
+}
+
+var impairments = map[string]func(*testGroup, *testReplica){
+	"CPU":     func(g *testGroup, replica *testReplica) { g.setLoad(saturatedLoad, replica) },
+	"disk":    func(_ *testGroup, replica *testReplica) { delayLogWrites(300*time.Millisecond, replica) },
+	"network": (*testGroup).delayFrames,
+	"threads": func(_ *testGroup, replica *testReplica) {
+		replica.env = &saturatedEnvironment{replica.env, replica, replica.counters.LogSyncs}
+	},
+}
+
+func TestLeadershipLeavesAnImpairedMachineForAHealthyOne(t *testing.T) {
+	for name, impair := range impairments {
+		t.Run(name, func(t *testing.T) {
+			runSeeds(t, 4, func(t *testing.T, seed uint64) {
+				g, leader, stopLoad := newLoadedGroup(t, seed, useOwnHosts)
+				term, follower := leader.hardState.Term, g.getOthers(leader)[0]
+				impair(g, leader)
+				if len(g.replicas) > 4 {
+					impair(g, follower)
+				}
+				successor := g.waitForSuccessor(leader, 10*time.Second)
+				if g.world.RunFor(15 * time.Second); g.findLeader() != successor || successor.hardState.Term != term+1 ||
+					successor == follower && len(g.replicas) > 4 {
+					t.Fatalf("%s leads term %d, after %s in term %d; %s may be impaired",
+						g.findLeader().name, g.findLeader().hardState.Term, leader.name, term, follower.name)
+				}
+				stopLoad()
+				g.checkConvergence()
+			})
+		})
+	}
+}
+
+func TestLeadershipStaysWithoutABetterMachine(t *testing.T) {
+	for name, impair := range impairments {
+		t.Run(name, func(t *testing.T) {
+			runSeeds(t, 2, func(t *testing.T, seed uint64) {
+				g, leader, _ := newLoadedGroup(t, seed, useOwnHosts)
+				for _, replica := range g.replicas {
+					impair(g, replica)
+				}
+				if g.world.RunFor(30 * time.Second); leader.counters.Handovers > 0 {
+					t.Fatalf("%s has handed over", leader.name)
+				}
+			})
+		})
+	}
+}
+
+func TestLedgerOnOneHostAndIdleLedgerDoNotBalance(t *testing.T) {
+	runSeeds(t, 2, func(t *testing.T, seed uint64) {
+		isIdle := seed == 1
+		g, leader, stopLoad := newLoadedGroup(t, seed, func(config *Config) {
+			if useOwnHosts(config); !isIdle {
+				config.GetHost = func(string) string { return "local" }
+			}
+		})
+		if isIdle {
+			stopLoad()
+			g.world.RunFor(5 * time.Second)
+		}
+		counts := g.countFrames()
+		g.setLoad(saturatedLoad, leader)
+		if g.world.RunFor(15 * time.Second); g.findLeader() != leader || counts[frameLoadQuery] > 0 {
+			t.Fatalf("%s leads after %s, and %d load queries were sent", g.findLeader().name, leader.name, counts[frameLoadQuery])
+		}
+	})
+}
+
+func TestHandoverUnderLoadIsShortAndLeavesNoResultUnknown(t *testing.T) {
+	runSeeds(t, 12, func(t *testing.T, seed uint64) {
+		g, leader, stopLoad := newLoadedGroup(t, seed, func(config *Config) {
+			useOwnHosts(config)
+			config.FinalityDelay = []ir.Duration{50, 400, 2000}[seed%3]
+		})
+		stopLoad()
+		agent := g.startAgent()
+		g.subscribe(agent)
+		var results []*outcome
+		stopLoad = g.repeat(2*time.Millisecond, func() { results = append(results, g.submitNext(leader)) })
+		g.setLoad(saturatedLoad, leader)
+		g.waitUntil("handover", 10*time.Second, func() bool { return leader.proposer.handover.successor != nil })
+		successor, hasNewLeader := leader.proposer.handover.successor, false
+		if !g.world.IsConnected(successor.name, "agent") {
+			t.Errorf("%s has not connected to the agent in advance", successor.name)
+		}
+		agent.WatchLeader(func() { hasNewLeader = true })
+		g.waitUntil("successor that the agent knows", 15*time.Millisecond, func() bool { return hasNewLeader })
+		stopLoad()
+		g.checkConvergence()
+		for index, result := range results {
+			if !result.isDone || result.err != nil && result.err.Code != ir.CodeNotLeader {
+				t.Fatalf("transaction %d has the result %+v, expected success or not_leader", index, result)
+			}
+		}
+	})
+}
+
+func TestLeaderContinuesIfItsSuccessorFails(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		g, leader, stopLoad := newLoadedGroup(t, seed, useOwnHosts)
+		g.setLoad(saturatedLoad, leader)
+		g.waitUntil("handover", 10*time.Second, func() bool { return leader.proposer.handover.successor != nil })
+		g.world.PowerOff(leader.proposer.handover.successor.name)
+		held := g.submitNext(leader)
+		if g.world.RunFor(handoverTimeout / 2); len(leader.proposer.held.submissions) == 0 {
+			t.Fatal("the leader holds no transaction")
+		}
+		g.expectCode(held, "")
+		stopLoad()
+		g.checkConvergence()
+	})
+}
+
+func TestNewLeaderHoldsWritesWhileItReadsPendingBlocks(t *testing.T) {
+	t.Parallel()
+	const transactionSize = 1 << 20
+	g := newTestGroup(t, 1, 4, func(config *Config) {
+		config.FinalityDelay, config.MaxUncommittedBytes = 60*ir.Second, 2*transactionSize
+	})
+	leader := g.waitForLeader()
+	submitLarge := func(replica *testReplica) *outcome {
+		g.sentCount++
+		return g.submit(replica, fmt.Sprint(g.sentCount, strings.Repeat("x", transactionSize)))
+	}
+	for range 20 {
+		submitLarge(leader)
+		g.world.RunFor(time.Second)
+	}
+	g.world.Crash(leader.name)
+	leader = g.waitForLeader()
+	first, second := g.submitNext(leader), submitLarge(leader)
+	submitLarge(leader)
+	if g.expectCode(submitLarge(leader), ir.CodeOverloaded); !leader.proposer.scan.isRunning() {
+		t.Fatal("the transaction beyond MaxUncommittedBytes was held")
+	}
+	g.world.RunFor(time.Minute)
+	g.expectCode(first, "")
+	g.expectCode(second, "")
+}
+
+func TestSlowSignerDelaysOneCertificate(t *testing.T) {
+	for _, name := range []string{"disk", "network", "threads"} {
+		t.Run(name, func(t *testing.T) {
+			runSeeds(t, 2, func(t *testing.T, seed uint64) {
+				g, leader, _ := newLoadedGroup(t, seed, useOwnHosts)
+				g.subscribe(g.startAgent())
+				g.world.RunFor(time.Second)
+				for _, follower := range g.getOthers(leader) {
+					if follower.certifier.isSignerRequested {
+						impairments[name](g, follower)
+						break
+					}
+				}
+				g.world.RunFor(3 * time.Second)
+				before := leader.counters
+				if g.world.RunFor(5 * time.Second); leader.counters.SignatureTimeouts != before.SignatureTimeouts ||
+					leader.counters.Certificates == before.Certificates || before.SignatureTimeouts == 0 {
+					t.Fatalf("the counters went from %+v to %+v, expected certificates, and timeouts only before", before, leader.counters)
+				}
+			})
+		})
+	}
+}
