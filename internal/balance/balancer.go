@@ -1,9 +1,6 @@
 package balance
 
-import (
-	"math/rand/v2"
-	"time"
-)
+import "time"
 
 const (
 	// A cause must last for minPersistence plus a random part of its spread. A move shows in the reports after
@@ -19,6 +16,9 @@ const (
 	freeMoveCount = 4
 	moveInterval  = time.Minute
 )
+
+// Random is the caller's source of numbers in [0, 1).
+type Random interface{ Float64() float64 }
 
 // persistence is the time for which a condition has held, less the time for which it has not.
 type persistence struct{ duration, observedAt time.Duration }
@@ -51,7 +51,7 @@ func (b *Balancer) RecordMove(now time.Duration) {
 
 // Decide returns the ID of the candidate to which the role should move now, unless the cause is CauseNone.
 // The holder calls it at least once a second, and calls RecordMove if it acts.
-func (b *Balancer) Decide(holder *Report, candidates []Candidate, now time.Duration, random *rand.Rand) (int, Cause) {
+func (b *Balancer) Decide(holder *Report, candidates []Candidate, now time.Duration, random Random) (int, Cause) {
 	id, cause := chooseTarget(holder, candidates, random)
 	if cause != CauseNone && b.anyCause.duration == 0 {
 		b.spreadFraction = random.Float64()

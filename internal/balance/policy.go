@@ -1,7 +1,6 @@
 package balance
 
 import (
-	"math/rand/v2"
 	"slices"
 	"time"
 )
@@ -86,7 +85,7 @@ func (r *Report) judgeCPU() (cause Cause, maxPressure float64) {
 // No cycle of moves exists while the load is constant. No move goes to a process that is slower than another, and each
 // move for CPU lowers the higher pressure of its two machines. The choice is random, weighted by the CPU that would
 // remain, because many holders see the same reports.
-func chooseTarget(holder *Report, candidates []Candidate, random *rand.Rand) (id int, cause Cause) {
+func chooseTarget(holder *Report, candidates []Candidate, random Random) (id int, cause Cause) {
 	cpuCause, maxPressure := holder.judgeCPU()
 	totalWeight := 0.0
 	for index := range candidates {
