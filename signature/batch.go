@@ -28,14 +28,14 @@ func decompressPoint(point *curve.EdwardsPoint, encoded [32]byte) (*curve.Edward
 // for random weights z. The library's batch verifier has one term per signature for its key A.
 // Here signatures of one key share a term, which saves about a fifth (journal/signatures.md). The
 // products are summed as integers, and each sum is reduced once (journal/hot-path.md).
-func checkBatchEquation(checks []pendingCheck) bool {
+func checkBatchEquation(checks []*pendingCheck) bool {
 	e := equations.Get().(*equation)
 	defer equations.Put(e)
 	e.reset(len(checks))
 	rand.Read(e.randomBytes)
 	var baseSum productSum
-	for index := range checks {
-		check, term := &checks[index], &e.terms[index]
+	for index, check := range checks {
+		term := &e.terms[index]
 		commitment, response := [32]byte(check.Signature[:32]), [32]byte(check.Signature[32:])
 		weight := [weightSize]byte(e.randomBytes[index*weightSize:])
 		var paddedWeight [scalar.ScalarSize]byte

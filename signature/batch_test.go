@@ -66,8 +66,11 @@ func addToResponse(check Check, addend *big.Int) Check {
 	return check
 }
 
-func listPending(checks []Check) []pendingCheck {
-	pending, _ := NewVerifier(0).lookUp([][]Check{checks}, make([]bool, len(checks)))
+func listPending(checks []Check) (pending []*pendingCheck) {
+	found, _ := NewVerifier(0).lookUp([][]Check{checks}, make([]bool, len(checks)))
+	for index := range found {
+		pending = append(pending, &found[index])
+	}
 	return pending
 }
 

@@ -9,10 +9,10 @@ import (
 // partSize is the number of checks per equation after the equation of a whole batch has failed.
 const partSize = 32
 
-// verifyPending sets isValid. After a failure it tries the equation on parts, and checks a part that
+// verifyWithoutTables sets isValid. After a failure it tries the equation on parts, and checks a part that
 // fails singly. credit limits the checks in failed parts to about what the valid parts have saved,
 // so the worst case is close to one equation plus one single check per signature.
-func verifyPending(pending []pendingCheck) {
+func verifyWithoutTables(pending []*pendingCheck) {
 	if len(pending) > 1 && acceptBatch(pending) {
 		return
 	}
@@ -34,18 +34,17 @@ func verifyPending(pending []pendingCheck) {
 }
 
 // acceptBatch marks checks as valid if they satisfy the batch equation.
-func acceptBatch(checks []pendingCheck) bool {
+func acceptBatch(checks []*pendingCheck) bool {
 	isValid := checkBatchEquation(checks)
-	for index := range checks {
-		checks[index].isValid = isValid
+	for _, check := range checks {
+		check.isValid = isValid
 	}
 	return isValid
 }
 
 // verifySingly skips the checks that only a failed group needs, and returns the last group that failed.
-func verifySingly(checks []pendingCheck, failedGroup int) int {
-	for index := range checks {
-		check := &checks[index]
+func verifySingly(checks []*pendingCheck, failedGroup int) int {
+	for _, check := range checks {
 		if check.group == failedGroup && !check.isRepeated {
 			continue
 		}

@@ -18,10 +18,11 @@ func splitGroups(checks []Check, groupEnds []int) (groups [][]Check) {
 
 func TestFirstInvalidCheckOfEachGroupIsExact(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
-	for _, invalidPercent := range []int{1, 20, 90} {
+	for round := range 6 { // Seven keys get tables within the batch, and 1,000 do not.
+		invalidPercent, keyCount := []int{1, 20, 90}[round/2], []int{7, 1000}[round%2]
 		pool := make([]Check, 1000)
 		for index := range pool {
-			key, digest := NewPrivateKey(Seed{byte(index % 7)}), ir.Hash{byte(index), byte(index >> 8)}
+			key, digest := NewPrivateKey(Seed{byte(index % keyCount), byte(index % keyCount >> 8)}), ir.Hash{byte(index), byte(index >> 8)}
 			if pool[index] = (Check{key.Public(), digest, key.Sign(digest)}); random.IntN(100) < invalidPercent {
 				pool[index].Digest[31] = 1
 			}

@@ -10,6 +10,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/signature/internal/comb"
 )
 
 // DefaultCacheSize is the number of valid signatures that a replica remembers per generation.
@@ -43,12 +44,14 @@ func (c *Check) computeHash() ir.Hash {
 type expandedKey struct {
 	getSingle func() *ed25519.ExpandedPublicKey
 	getPoint  func() *curve.ExpandedEdwardsPoint
+	table     keyTable // guarded by Verifier.mutex
 }
 
 // pendingCheck is a check that is not in the cache, with a key that is a curve point.
 type pendingCheck struct {
 	*Check
 	key         *expandedKey
+	getTable    func() *comb.Table // or nil
 	fingerprint uint64
 	// group is the index of the check's group. isRepeated is set if the check occurs more than once.
 	group               int
@@ -65,6 +68,7 @@ type Verifier struct {
 	current, previous map[uint64]ir.Hash
 	seed              maphash.Seed
 	keys              map[ir.PublicKey]*expandedKey
+	tables            tableCache
 }
 
 // NewVerifier returns a Verifier that remembers between cacheSize and twice as many signatures.
@@ -82,7 +86,7 @@ func NewVerifier(cacheSize int) *Verifier {
 func (v *Verifier) Verify(check Check) bool { return v.VerifyBatch([]Check{check})[0] }
 
 // VerifyBatch reports for each of checks whether it is valid. The cost per check falls with their
-// number, and with the number of them that share a key.
+// number, and is lowest for a key that the Verifier has used often.
 func (v *Verifier) VerifyBatch(checks []Check) []bool {
 	return v.VerifyGroups(slices.Collect(slices.Chunk(checks, 1)))
 }
@@ -132,9 +136,11 @@ func (v *Verifier) lookUp(groups [][]Check, valid []bool) (pending []pendingChec
 				pendingIndex, pending[earlier].isRepeated = earlier, true
 			} else if v.isCached(check, fingerprint) {
 				valid[len(pendingIndices)] = true
-			} else if key := v.expandKey(check.Key); key != nil {
+			} else if key, getTable := v.useKey(check.Key); key != nil {
 				pendingIndex, indexByFingerprint[fingerprint] = len(pending), len(pending)
-				pending = append(pending, pendingCheck{Check: check, key: key, fingerprint: fingerprint, group: group})
+				pending = append(pending, pendingCheck{
+					Check: check, key: key, getTable: getTable, fingerprint: fingerprint, group: group,
+				})
 			}
 			pendingIndices = append(pendingIndices, pendingIndex)
 		}
@@ -160,19 +166,23 @@ func (v *Verifier) remember(check *pendingCheck) {
 	v.current[check.fingerprint] = check.computeHash()
 }
 
-// expandKey returns nil if key is not a curve point.
-func (v *Verifier) expandKey(key ir.PublicKey) *expandedKey {
+// useKey returns nil if key is not a curve point. getTable is nil for a key without a table.
+func (v *Verifier) useKey(key ir.PublicKey) (expanded *expandedKey, getTable func() *comb.Table) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	expanded, ok := v.keys[key]
-	if ok {
-		return expanded
+	if !ok {
+		if len(v.keys) >= maxExpandedKeys {
+			clear(v.keys)
+			v.tables = tableCache{}
+		}
+		expanded = newExpandedKey(key)
+		v.keys[key] = expanded
 	}
-	if len(v.keys) >= maxExpandedKeys {
-		clear(v.keys)
+	if expanded == nil {
+		return nil, nil
 	}
-	v.keys[key] = newExpandedKey(key)
-	return v.keys[key]
+	return expanded, v.tables.useKey(key, &expanded.table)
 }
 
 func newExpandedKey(key ir.PublicKey) *expandedKey {
