@@ -42,6 +42,7 @@ var procedures = map[string]procedure{
 	netdir.ClockPath:  {role: registry.ClientWriter},        // Its handler refuses all but netdir.OperatorTool.
 
 	netdir.SkipWitnessPath:   {role: registry.ClientWriter}, // So do these.
+	netdir.FirstStartPath:    {role: registry.ClientWriter},
 	netdir.FinishRestorePath: {role: registry.ClientWriter},
 
 	rpc.LedgerServiceGetOverviewProcedure:      {role: registry.ClientMonitor},

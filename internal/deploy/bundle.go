@@ -10,7 +10,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/fallowmere/hopgate/internal/atomicfile"
 	"github.com/fallowmere/hopgate/internal/keys"
@@ -53,13 +52,6 @@ WantedBy=multi-user.target
 type BundleOptions struct {
 	// InstallDirectory and InstallExecutable are the paths on the host, for the systemd units.
 	InstallDirectory, InstallExecutable string
-	// IsReplacement omits the replicas' initial marks, so that they recover from their ledgers. The
-	// marks of a ledger that is known to have started are always omitted.
-	IsReplacement bool
-	// RepeatsMarks also writes the marks that an earlier bundle may have had.
-	RepeatsMarks bool
-	// OnOmittedMark, unless nil, is called from any goroutine for each replica that only RepeatsMarks gives a mark.
-	OnOmittedMark func()
 	// AllowsMissingKeys accepts a source that lacks signing keys of the host's processes.
 	AllowsMissingKeys bool
 }
@@ -150,9 +142,6 @@ func (b *Bundler) WriteHosts(outputs map[string]netdir.Directory, options Bundle
 		if err := b.markBundled(host, processes[host]); err != nil {
 			return err
 		}
-		if err := b.consumeMarkPermits(stagings[host], processes[host]); err != nil {
-			return err
-		}
 		if err := os.Rename(string(stagings[host]), string(outputs[host])); err != nil {
 			return err
 		}
@@ -174,44 +163,13 @@ func (b *Bundler) writeHostFiles(
 	}
 	service := fmt.Appendf(nil, serviceUnit, options.InstallExecutable, options.InstallDirectory)
 	target := fmt.Appendf(nil, targetUnit, host, &dependencies)
-	units, ledgers := filepath.Join(string(staging), "systemd"), netdir.MapReplicasToLedgers(b.current)
+	units := filepath.Join(string(staging), "systemd")
 	return errors.Join(
 		atomicfile.Write(filepath.Join(units, "hopgate@.service"), service, 0o644),
 		atomicfile.Write(filepath.Join(units, "hopgate.target"), target, 0o644),
 		forEach(processes, func(process registry.Process) error {
-			err := copyDirectory(b.source.GetProcessDirectory(process.Name), staging.GetProcessDirectory(process.Name))
-			ledger := ledgers[process.Name]
-			if err == nil && ledger != nil && !options.IsReplacement && !b.source.HasLedgerStarted(ledger.Name) &&
-				!b.source.HasProcessRun(process.Name) {
-				err = b.writeInitialMark(staging, process.Name, options)
-			}
-			return err
+			return copyDirectory(b.source.GetProcessDirectory(process.Name), staging.GetProcessDirectory(process.Name))
 		}))
-}
-
-// consumeMarkPermits withdraws the permits of those of processes whose initial marks are in staging.
-func (b *Bundler) consumeMarkPermits(staging netdir.Directory, processes []registry.Process) error {
-	return forEach(processes, func(process registry.Process) error {
-		if _, err := os.Stat(staging.GetInitialMarkPath(process.Name)); errors.Is(err, fs.ErrNotExist) {
-			return nil
-		}
-		return b.source.ConsumeMarkPermit(process.Name)
-	})
-}
-
-// writeInitialMark writes the mark of the replica called name only once, because a ledger that has never answered
-// the operator may still have run from an earlier bundle.
-func (b *Bundler) writeInitialMark(staging netdir.Directory, name string, options BundleOptions) error {
-	isPermitted, err := b.source.HasMarkPermit(name)
-	switch {
-	case err != nil:
-		return err
-	case isPermitted || options.RepeatsMarks:
-		return staging.SavePortableInitialMark(name, time.Now())
-	case options.OnOmittedMark != nil:
-		options.OnOmittedMark()
-	}
-	return nil
 }
 
 // checkSigningKeys fails if the source lacks the newest key of one of processes in a key set, unless isAllowed.

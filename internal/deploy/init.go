@@ -128,7 +128,7 @@ func writeNetwork(directory netdir.Directory, network *topology.Network) error {
 	if err := errors.Join(errs...); err != nil {
 		return err
 	}
-	return saveProcesses(directory, authority, network.Registry, network.Manifest.Processes, network.ProcessKeys)
+	return saveProcesses(directory, authority, network.Registry, &network.Manifest.Records, network.ProcessKeys)
 }
 
 // SaveExtension writes the keys, credentials and initial marks of the processes that extension adds to
@@ -138,23 +138,26 @@ func SaveExtension(directory netdir.Directory, current *registry.Registry, exten
 	if err != nil {
 		return err
 	}
-	return saveProcesses(directory, authority, current, extension.Records.Processes, extension.ProcessKeys)
+	return saveProcesses(directory, authority, current, &extension.Records, extension.ProcessKeys)
 }
 
-// saveProcesses gives initial marks only to the replicas that may run from directory.
+// saveProcesses gives a first-start permit to each ledger of added, and initial marks only to the replicas that may run
+// from directory.
 func saveProcesses(
-	directory netdir.Directory, authority *keys.Authority, current *registry.Registry, processes []registry.Process,
+	directory netdir.Directory, authority *keys.Authority, current *registry.Registry, added *registry.Records,
 	processKeys map[string]signature.Keyring,
 ) error {
 	residency, err := directory.LoadResidency(current)
 	if err != nil {
 		return err
 	}
-	return forEach(processes, func(process registry.Process) error {
+	if err := forEach(added.Ledgers, func(ledger registry.Ledger) error {
+		return directory.SaveFirstStartPermit(ledger.Name)
+	}); err != nil {
+		return err
+	}
+	return forEach(added.Processes, func(process registry.Process) error {
 		err := directory.SaveProcess(authority, &process, processKeys[process.Name])
-		if err == nil && process.Role == registry.RoleReplica {
-			err = directory.SaveMarkPermit(process.Name)
-		}
 		if err == nil && process.Role == registry.RoleReplica && residency.IsHostResident(&process) {
 			err = directory.SaveInitialMark(process.Name)
 		}

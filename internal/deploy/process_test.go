@@ -165,11 +165,12 @@ func TestBundlesRunAsSeparateHosts(t *testing.T) {
 	for _, name := range []string{"host1", "host2", "host3"} {
 		startHost(name)
 	}
+	operator.MustRun("ledger", "first-start")
 	client := testnet.New(t, "")
 	operator.MustRun("bundle", "--client", netdir.DefaultClient, "--output", string(client.Directory))
 	client.WaitForLeader("a")
 
-	// A second copy of the initial data must not vote as a new member.
+	// A second bundle must not vote as a new member.
 	first.MustRun("down")
 	replacement := startHost("host0")
 	logs := readFiles(t, netdir.Directory(replacement.Directory.GetLogDirectory()))

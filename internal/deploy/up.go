@@ -45,11 +45,14 @@ type UpResult struct {
 	// Diverged counts those of DivergedLedgers, in which no state has a majority.
 	Diverged        int      `json:"diverged,omitempty"`
 	DivergedLedgers []string `json:"diverged_ledgers,omitempty"`
+	// WaitingForFirstStart counts those of EmptyLedgers, of which no running replica has data.
+	WaitingForFirstStart int      `json:"waiting_for_first_start,omitempty"`
+	EmptyLedgers         []string `json:"empty_ledgers,omitempty"`
 }
 
 // Up starts the selected processes that are not running, detached from the caller. It returns when
 // all selected ones are ready: agents listen, and replicas serve reads. If only a part of the network is
-// selected, a replica whose ledger has no quorum is no error. After an error, the processes that
+// selected, a replica whose ledger has no quorum is no error. Nor is one in a bundle that awaits its first start. After an error, the processes that
 // did start keep running.
 func Up(ctx context.Context, directory netdir.Directory, options Options) (UpResult, error) {
 	l, err := newLauncher(directory, options)
@@ -162,6 +165,10 @@ func (l *launcher) startAll(ctx context.Context, stopped []registry.Process) (in
 			// The first ledger is the default sequencer, so it has a revocation before the others.
 			return l.checkCertificateWithPeers(ctx, process.Name, &l.current.Records().Ledgers[0])
 		}
+		if !l.directory.IsOperator() && l.waitsForFirstStart(ctx, process.Name, ledger) {
+			waitingCount.Add(1)
+			return cmp.Or(checkRunning(), l.checkCertificateWithPeers(ctx, process.Name, ledger))
+		}
 		if isPartial && l.hasRunningMajority(ctx, ledger) {
 			err := l.waitUntilHealthy(quorumCtx, process.Name, checkRunning)
 			if ir.GetCode(err) != ir.CodeUnavailable {
@@ -182,6 +189,13 @@ func (l *launcher) startAll(ctx context.Context, stopped []registry.Process) (in
 		err = cmp.Or(forEach(l.processes, func(p registry.Process) error { return l.checkNotMoved(p.Name) }), err)
 	}
 	return int(waitingCount.Load()), err
+}
+
+// waitsForFirstStart reports whether the replica called name is empty, and no running peer can bring it up to date.
+func (l *launcher) waitsForFirstStart(ctx context.Context, name string, ledger *registry.Ledger) bool {
+	status, err := l.selectProber().getStatus(ctx, l.current.GetProcess(name))
+	return err == nil && isEmpty(status) &&
+		awaitsFirstStart(ListReplicaStatuses(ctx, l.selectProber().credentials, l.current, ledger.ID))
 }
 
 // isWaitingForPeers reports whether the replica called name says that it knows no leader, or no replica of its
@@ -221,7 +235,7 @@ func (l *launcher) mapReplicaStatuses(ctx context.Context) map[string][]netdir.R
 func (l *launcher) explainWaits(ctx context.Context, result *UpResult) {
 	statuses, ledgers := l.mapReplicaStatuses(ctx), netdir.MapReplicasToLedgers(l.current)
 	result.CopiedLedgers, result.DivergedLedgers = listLedgers(statuses, awaitsRestore), listLedgers(statuses, isDiverged)
-	result.UnsynchronizedLedgers = listLedgers(statuses, awaitsClockSync)
+	result.UnsynchronizedLedgers, result.EmptyLedgers = listLedgers(statuses, awaitsClockSync), listLedgers(statuses, awaitsFirstStart)
 	var witnesses []string
 	for _, process := range l.processes {
 		ledger := ledgers[process.Name]
@@ -231,6 +245,8 @@ func (l *launcher) explainWaits(ctx context.Context, result *UpResult) {
 		replicas := statuses[ledger.Name]
 		index := slices.IndexFunc(replicas, func(s netdir.ReplicaStatus) bool { return s.AwaitedWitness != "" })
 		switch {
+		case awaitsFirstStart(replicas):
+			result.WaitingForFirstStart++
 		case awaitsRestore(replicas):
 			result.WaitingForRestore++
 		case isDiverged(replicas):
@@ -266,13 +282,12 @@ func (l *launcher) checkLockHeld(name string) error {
 	return err
 }
 
-// hasRunningMajority reports whether enough of ledger's replicas answer to elect a leader. A first
-// election among an odd number of replicas needs one more than a majority.
+// hasRunningMajority reports whether enough of ledger's replicas answer to elect a leader.
 func (l *launcher) hasRunningMajority(ctx context.Context, ledger *registry.Ledger) bool {
 	statuses := ListReplicaStatuses(ctx, l.selectProber().credentials, l.current, ledger.ID)
 	memberCount := len(l.current.GetValidators(ledger.ID).Members)
-	if !slices.ContainsFunc(statuses, func(status netdir.ReplicaStatus) bool { return status.Term > 1 }) {
-		return len(statuses) > (memberCount+1)/2
+	if !hasElected(statuses) {
+		return len(statuses) >= getFirstQuorum(memberCount)
 	}
 	return len(statuses) > memberCount/2
 }

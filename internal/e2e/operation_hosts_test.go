@@ -43,19 +43,20 @@ func TestOperationOnSeveralHosts(t *testing.T) {
 	}
 	network := testnet.Init(t, testnet.Options{Topology: operationPairTopology, InitFlags: []string{"--hosts", testnet.WriteFile(t, "hosts.yaml", hostsFile)}})
 	machines := t.TempDir()
-	startHost := func(host string, bundleFlags ...string) {
+	startHost := func(host string) {
 		directory := filepath.Join(machines, host)
-		network.MustRun(append([]string{"bundle", "--host", host, "--output", directory}, bundleFlags...)...)
+		network.MustRun("bundle", "--host", host, "--output", directory)
 		t.Cleanup(func() { network.MustRun("down", "--dir", directory) })
 		network.MustRun("up", "--dir", directory)
 	}
 	for _, host := range hosts {
 		startHost(host)
 	}
+	network.MustRun("ledger", "first-start")
 	n := newAuditedNetwork(t, network)
 	installKeys := func() {
 		update := t.TempDir()
-		n.MustRun("bundle", "--all-hosts", "--replacement", "--output", update)
+		n.MustRun("bundle", "--all-hosts", "--output", update)
 		for _, host := range hosts {
 			for _, name := range []string{"processes", "revisions"} {
 				source := filepath.Join(update, host, name)
@@ -91,7 +92,7 @@ func TestOperationOnSeveralHosts(t *testing.T) {
 		n.requireFailure(1, "still runs", replace...)
 		n.MustRun("down", "beta-r1", "--dir", getDirectory("beta-r1"))
 		n.MustRun(replace...)
-		startHost("spare", "--replacement")
+		startHost("spare")
 		// Without a second member, every block and certificate of beta needs the replacement.
 		n.MustRun("down", "beta-r2", "--dir", getDirectory("beta-r2"))
 	}, "move a replica to a new host")

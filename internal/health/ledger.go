@@ -155,12 +155,16 @@ func (d *diagnosis) hasLog(name string) bool {
 // explainEmptyDisks returns the problem of a ledger with a majority of empty disks. All such ledgers need one restore,
 // because they cannot detect each other's lost blocks. A forced recovery needs a log.
 func (d *diagnosis) explainEmptyDisks(record *registry.Ledger) *Problem {
+	if slices.Contains(d.UnstartedLedgers, record.Name) {
+		return newProblem(CauseDiskEmpty, "it is new, and waits for its first start").
+			setRemedy("start all its hosts, and run %s", "ledger first-start "+record.Name)
+	}
 	if problem := d.explainUnknownDisks(record); problem != nil {
 		return problem
 	}
 	var restored, forced, empty []string
 	for _, other := range d.Registry.Records().Ledgers {
-		if !d.hasEmptyMajority(&other) || d.explainUnknownDisks(&other) != nil {
+		if !d.hasEmptyMajority(&other) || d.explainUnknownDisks(&other) != nil || slices.Contains(d.UnstartedLedgers, other.Name) {
 			continue
 		}
 		restored = append(restored, other.Name)
@@ -183,7 +187,7 @@ func (d *diagnosis) explainEmptyDisks(record *registry.Ledger) *Problem {
 	}
 	reason := "most replicas started on empty data directories, so final blocks may be lost"
 	if slices.Contains(empty, record.Name) {
-		reason = "no replica has data, and a ledger never starts anew"
+		reason = "no replica has data, and a ledger never starts anew (a new one needs `hopgate ledger first-start` in the operator's directory)"
 	}
 	if problem := d.diagnoseBlockedRestore(restored); problem != nil {
 		return problem.addPrefix("%s; ", reason)

@@ -43,6 +43,8 @@ type Observation struct {
 	Processes map[string]ProcessObservation
 	// PermittedLedgers names the ledgers for which the directory has an unused restore permit.
 	PermittedLedgers []string
+	// UnstartedLedgers names the ledgers whose first-start permits the directory has.
+	UnstartedLedgers []string
 }
 
 // LedgerObservation is what a ledger's API answered. Overview is nil if Err is set.
@@ -89,6 +91,9 @@ func (o *Observer) ObserveNetwork(ctx context.Context, window time.Duration) Obs
 	for _, record := range observed.Registry.Records().Ledgers { // First, because a leader may consume a permit meanwhile.
 		if o.directory.HasRestorePermit(record.Name, record.Incarnation) {
 			observed.PermittedLedgers = append(observed.PermittedLedgers, record.Name)
+		}
+		if o.directory.HasFirstStartPermit(record.Name) {
+			observed.UnstartedLedgers = append(observed.UnstartedLedgers, record.Name)
 		}
 	}
 	var group sync.WaitGroup

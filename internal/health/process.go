@@ -24,7 +24,7 @@ const (
 	// expiryWarningPeriod is how long before its expiry a certificate gives a finding.
 	expiryWarningPeriod = 14 * 24 * time.Hour
 
-	installationRemedy = "run `hopgate bundle --host HOST --replacement --output DIRECTORY`, " +
+	installationRemedy = "run `hopgate bundle --host HOST --output DIRECTORY`, " +
 		"and copy processes/ and revisions/ to that host"
 	renewalRemedy = "run %s in the operator's directory; for a host with a bundle, also " + installationRemedy
 )

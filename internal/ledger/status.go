@@ -104,6 +104,8 @@ type Status struct {
 	AwaitsRestore bool
 	// Incarnation is the last restore that a current replica has applied.
 	Incarnation ir.Incarnation
+	// FirstStartToken is the argument of AcceptFirstStart, or 0 unless the replica waits on an empty disk.
+	FirstStartToken uint64
 	Counters
 }
 
@@ -115,7 +117,7 @@ func (r *Replica) GetStatus() Status {
 		ApplyLag: ir.Duration(r.getReportedLag().Milliseconds()), UncommittedBytes: r.proposer.uncommittedBytes,
 		PendingBytes: r.pipeline.pendingBytes, SubscriberCount: len(r.subscribers), Counters: r.counters,
 		AcceptsRevisions: r.proposer.witnesses.acceptsRevisions(), Digests: r.getDigestStatus(),
-		AwaitsRestore: r.isServing() && r.needsRestorePermit(),
+		AwaitsRestore: r.isServing() && r.needsRestorePermit(), FirstStartToken: r.getFirstStartToken(),
 	}
 	if !status.Recovering {
 		status.Incarnation, _ = r.getIncarnations()

@@ -44,6 +44,8 @@ type ReplicaStatus struct {
 	Incarnation ir.Incarnation `json:"incarnation,omitempty"`
 	// IsDiverged is set while the replica does not serve because no majority has its state.
 	IsDiverged bool `json:"diverged,omitempty"`
+	// FirstStartToken identifies a process that waits on an empty disk. See FirstStartPath.
+	FirstStartToken uint64 `json:"first_start_token,omitempty,string"`
 }
 
 // IsLoopback reports whether address is a loopback IP address with a port.

@@ -7,6 +7,7 @@
 //	processes/NAME/   a process's signing keys and TLS credentials
 //	data/NAME/        a replica's state, without keys or configuration
 //	hosts/NAME        in the operator's directory, whether a host has a bundle
+//	first-starts/     in the operator's directory, the permits of ledgers that have never started
 //	logs/, run/       log files and profiles; process locks and fault injection files
 //	fault-hooks       an empty file that enables those files on a network of several machines
 package netdir

@@ -6,42 +6,25 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
-	"time"
 
 	"github.com/fallowmere/hopgate/internal/atomicfile"
 )
 
-// startValidity is how long a bundle's initial mark, or a restore permit, lets a ledger start without original disks.
-const startValidity = 24 * time.Hour
-
 // GetInitialMarkPath returns the path of a file that makes the first start of the replica called name
-// create the disk of a new ledger. A copy of it overwrites no file of a replica that has started.
+// create the disk of a new ledger. Only the directory that created the ledger has it, and no bundle.
+// A copy of it overwrites no file of a replica that has started.
 func (d Directory) GetInitialMarkPath(name string) string {
 	return filepath.Join(d.GetDataDirectory(name), "INITIAL")
 }
 
 // SaveInitialMark creates the file at GetInitialMarkPath, so that IsInitialMarkCopied recognizes its copies.
 func (d Directory) SaveInitialMark(name string) error {
-	return saveOwnIdentity(d.GetInitialMarkPath(name))
+	return permit(d.GetInitialMarkPath(name)).save()
 }
 
-// SavePortableInitialMark is SaveInitialMark for a bundle, which is copied to its host. The file has createdAt,
-// because only its age tells a later installation of that bundle from the first.
-func (d Directory) SavePortableInitialMark(name string, createdAt time.Time) error {
-	return atomicfile.Write(d.GetInitialMarkPath(name), []byte(createdAt.UTC().Format(time.RFC3339)), 0o600)
-}
-
-// IsInitialMarkCopied reports whether another copy of the file at GetInitialMarkPath may have started the ledger: it is
-// a copy of one from SaveInitialMark, or one from SavePortableInitialMark that is older than startValidity. The empty
-// file of an earlier release is neither.
+// IsInitialMarkCopied reports whether another copy of the file at GetInitialMarkPath may have started the ledger. That
+// includes the empty file of an earlier release.
 func (d Directory) IsInitialMarkCopied(name string) (bool, error) {
-	content, err := os.ReadFile(d.GetInitialMarkPath(name))
-	if err != nil || len(content) == 0 {
-		return false, err
-	}
-	if createdAt, err := time.Parse(time.RFC3339, string(content)); err == nil {
-		return time.Since(createdAt) >= startValidity, nil
-	}
 	file, err := os.Open(d.GetInitialMarkPath(name))
 	if err != nil {
 		return false, err

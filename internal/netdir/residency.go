@@ -156,12 +156,9 @@ func (r *Residency) NeedsBundle(process *registry.Process) bool {
 // IsAnyHostDeployed reports whether a process may have started: from the operator's directory, from another copy of
 // it, or from a bundle.
 func (r *Residency) IsAnyHostDeployed() bool {
-	lacksPermit := func(process registry.Process) bool {
-		isPermitted, _ := r.directory.HasMarkPermit(process.Name) // An unreadable permit is no evidence.
-		return process.Role == registry.RoleReplica && !isPermitted
-	}
+	lacksPermit := func(ledger registry.Ledger) bool { return !r.directory.HasFirstStartPermit(ledger.Name) }
 	return len(r.usedHosts) > 0 || slices.Contains(slices.Collect(maps.Values(r.unbundledHosts)), false) ||
-		slices.ContainsFunc(r.genesis.Records().Processes, lacksPermit)
+		slices.ContainsFunc(r.genesis.Records().Ledgers, lacksPermit)
 }
 
 // CheckProcess fails unless process may run from the directory.
@@ -171,7 +168,7 @@ func (r *Residency) CheckProcess(process *registry.Process) error {
 		var alternative string
 		if !hasFile(d.join("hosts", process.Host)) && d.hasAnyInitialDisk(r.genesis) {
 			alternative = ". An earlier release created the network and recorded no bundles; only if it has never " +
-				"started, write that bundle with `hopgate bundle --host " + process.Host + " --initial`"
+				"started, start it from the output of `hopgate bundle --host " + process.Host + "`, and run `hopgate ledger first-start --force`"
 		}
 		return ir.Errorf(ir.CodeInvalidArgument, "%s runs from the bundle of host %s, and %s is the operator's "+
 			"directory; run the command on that host, with --dir set to its bundle%s",

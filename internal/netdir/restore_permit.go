@@ -1,9 +1,7 @@
 package netdir
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"time"
 
@@ -17,7 +15,9 @@ const FinishRestorePath = "/finish-restore"
 // A restore permit lets a ledger start one incarnation from copied disks, once. The restore's revision cannot, because
 // it is the same when the copies are put back a second time. Only the directory of the restore has the permit. The file
 // contains its own identity, so no copy of it is valid. A ledger on original disks serves without it, and a leader on
-// another host cannot discard it then, so it also expires after startValidity.
+// another host cannot discard it then, so it also expires after restorePermitValidity.
+
+const restorePermitValidity = 24 * time.Hour
 
 func (d Directory) getRestorePermitPath(ledger string, incarnation ir.Incarnation) string {
 	return d.join("run", fmt.Sprintf("%s.restore-permit.%d", ledger, incarnation))
@@ -25,41 +25,21 @@ func (d Directory) getRestorePermitPath(ledger string, incarnation ir.Incarnatio
 
 // SaveRestorePermit creates the permit for incarnation of the ledger with that name.
 func (d Directory) SaveRestorePermit(ledger string, incarnation ir.Incarnation) error {
-	return saveOwnIdentity(d.getRestorePermitPath(ledger, incarnation))
+	return permit(d.getRestorePermitPath(ledger, incarnation)).save()
 }
 
 // HasRestorePermit reports whether the permit of SaveRestorePermit is readable and valid.
 func (d Directory) HasRestorePermit(ledger string, incarnation ir.Incarnation) bool {
-	file, err := os.Open(d.getRestorePermitPath(ledger, incarnation))
-	if err != nil {
-		return false
-	}
-	defer file.Close()
-	return isValidPermit(file)
-}
-
-func isValidPermit(file *os.File) bool {
-	status, err := file.Stat()
-	return err == nil && time.Since(status.ModTime()) < startValidity && containsOwnIdentity(file)
+	path := d.getRestorePermitPath(ledger, incarnation)
+	status, err := os.Stat(path)
+	return err == nil && time.Since(status.ModTime()) < restorePermitValidity && permit(path).isValid()
 }
 
 // ConsumeRestorePermit durably invalidates the permit of SaveRestorePermit, and reports whether it was valid. Of
 // concurrent callers, at most one gets true.
 func (d Directory) ConsumeRestorePermit(ledger string, incarnation ir.Incarnation) (bool, error) {
-	file, err := os.OpenFile(d.getRestorePermitPath(ledger, incarnation), os.O_RDWR, 0)
-	if err == nil {
-		defer file.Close()
-		if !isValidPermit(file) {
-			return false, nil
-		}
-		// The truncation also invalidates a backup that is a hard link.
-		err = errors.Join(file.Truncate(0), file.Sync())
-	}
-	if err == nil {
-		err = os.Remove(file.Name())
-	}
-	if errors.Is(err, fs.ErrNotExist) {
+	if !d.HasRestorePermit(ledger, incarnation) {
 		return false, nil
 	}
-	return err == nil, err
+	return permit(d.getRestorePermitPath(ledger, incarnation)).consume()
 }

@@ -45,6 +45,9 @@ func (n *node) runReplica(ctx context.Context, limits resources) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, disk.Close()) }()
+	if disk.IsGenesis() {
+		disk = initialDisk{Disk: disk, directory: n.Directory, ledgerName: record.Name}
+	}
 	if err := n.completeRevisions(ctx, record.ID, disk.IsGenesis()); err != nil {
 		return err
 	}
@@ -160,6 +163,7 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) api.Server 
 			ApplicationVersions: app.GetVersionRanges(n.Applications), MinRulesVersion: registry.MinRulesVersion,
 			AwaitedWitness: witness, AwaitsRestore: status.AwaitsRestore, AwaitsClockSync: awaitsClockSync,
 			IsDiverged: status.Digests.DisputedHeight > 0, Incarnation: status.Incarnation, IsElected: status.LeaderName == n.Name,
+			FirstStartToken: status.FirstStartToken,
 		})
 	})
 	return api.NewServer(api.Config{
@@ -179,6 +183,7 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) api.Server 
 			"GET " + netdir.StatusPath:         serveStatus,
 			"POST " + netdir.ClockPath:         n.newClockHandler(replica),
 			"POST " + netdir.SkipWitnessPath:   n.newSkipWitnessHandler(replica),
+			"POST " + netdir.FirstStartPath:    n.newFirstStartHandler(replica),
 			"POST " + netdir.FinishRestorePath: n.newFinishRestoreHandler(replica),
 			api.ProfilePath:                    http.HandlerFunc(pprof.Index),
 			api.ProfilePath + "profile":        http.HandlerFunc(pprof.Profile),

@@ -40,8 +40,14 @@ func (o *Operator) Extend(ctx context.Context, ledgers []topology.Ledger, links 
 	}); err != nil {
 		return err
 	}
-	if err := o.install(ctx); err != nil || o.reportNewKeys(added.Processes) {
+	if err := o.install(ctx); err != nil {
 		return err
+	}
+	if o.reportNewKeys(added.Processes) {
+		for _, ledger := range added.Ledgers {
+			o.Logf("Once its replicas run, start the new ledger with `hopgate ledger first-start %s`.", ledger.Name)
+		}
+		return nil
 	}
 	if err := o.startAddedProcesses(ctx); err != nil || activation.Deferred {
 		return err

@@ -102,7 +102,7 @@ func (o *Operator) ReplaceReplica(ctx context.Context, name string, target Targe
 	if isLocal(&moved) {
 		return o.waitForProcesses(ctx, name)
 	}
-	o.Logf("Write the bundle with `hopgate bundle --host %s --replacement --output DIRECTORY`, install it on that host, and start %s there.", moved.Host, name)
+	o.Logf("Write the bundle with `hopgate bundle --host %s --output DIRECTORY`, install it on that host, and start %s there.", moved.Host, name)
 	return nil
 }
 

@@ -22,31 +22,29 @@ func (n *fakeNetwork) writeBundle(name string) netdir.Directory {
 	bundler, err := deploy.NewBundler(n.directory)
 	requireNoError(n.t, err)
 	output := netdir.Directory(filepath.Join(n.t.TempDir(), "bundle"))
-	options := deploy.BundleOptions{InstallDirectory: "/hopgate", InstallExecutable: "/bin/hopgate", RepeatsMarks: true}
+	options := deploy.BundleOptions{InstallDirectory: "/hopgate", InstallExecutable: "/bin/hopgate"}
 	outputs := map[string]netdir.Directory{n.registries["a"].GetProcess(name).Host: output}
 	requireNoError(n.t, bundler.WriteHosts(outputs, options))
 	return output
 }
 
-func TestBundleStartsOnlyLedgersThatNeverAnswered(t *testing.T) {
+func TestLedgerThatHasAnsweredLosesItsFirstStartPermit(t *testing.T) {
 	n := newFakeNetwork(t, 4)
-	requireMarks := func(expected map[string]bool) {
+	requirePermits := func(expected map[string]bool) {
 		t.Helper()
-		bundle := n.writeBundle("a-r1")
-		host := n.registries["a"].GetProcess("a-r1").Host
-		for name, ledger := range netdir.MapReplicasToLedgers(n.registries["a"]) {
-			entries, _ := os.ReadDir(bundle.GetDataDirectory(name))
-			if n.registries["a"].GetProcess(name).Host == host && (len(entries) > 0) != expected[ledger.Name] {
-				t.Errorf("the bundle has %v for %s, expected an initial mark: %t", entries, name, expected[ledger.Name])
+		n.writeBundle("a-r1")
+		for _, name := range []string{"a", "b"} {
+			if hasPermit := n.directory.HasFirstStartPermit(name); hasPermit != expected[name] {
+				t.Errorf("HasFirstStartPermit(%q) is %t, expected %t", name, hasPermit, expected[name])
 			}
 		}
 	}
 	n.isDown = map[string]bool{"a": true, "b": true}
-	requireMarks(map[string]bool{"a": true, "b": true})
+	requirePermits(map[string]bool{"a": true, "b": true})
 	n.isDown["a"] = false
-	requireMarks(map[string]bool{"b": true})
+	requirePermits(map[string]bool{"b": true})
 	n.isDown["a"] = true
-	requireMarks(map[string]bool{"b": true})
+	requirePermits(map[string]bool{"b": true})
 }
 
 func TestBundleOfAnOldDirectoryHasValidCertificates(t *testing.T) {

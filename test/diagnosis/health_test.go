@@ -41,6 +41,8 @@ func startFromBundle(t *testing.T) (operator, host *testnet.Network) {
 	host = testnet.New(t, "")
 	operator.MustRun("bundle", "--host", "local", "--output", string(host.Directory))
 	host.MustRun("up")
+	operator.MustRun("ledger", "first-start")
+	host.MustRun("up")
 	return operator, host
 }
 

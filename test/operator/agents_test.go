@@ -34,7 +34,7 @@ func TestRollingRestartDoesNotCountAnAgentWithoutItsKey(t *testing.T) {
 		Network: testnet.Init(t, testnet.Options{Topology: description}), hosts: map[string]*testnet.Network{}, t: t,
 	}
 	d.installBundle("local")
-	d.runOnHosts("up")
+	d.startNewLedgers()
 	d.MustRun("profile", "revoke", "attestor-1")
 	host, name := d.hosts["local"], d.LoadRegistry().GetKeySet("attestor-1").Members[0]
 	testnet.WaitUntil(t, "the host has the revocation", func() bool { return host.LoadRegistry().Revision() > 0 })

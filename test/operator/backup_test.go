@@ -4,7 +4,6 @@ import (
 	"os"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/internal/testnet"
@@ -15,7 +14,7 @@ func copyUnstartedNetwork(t *testing.T, source *testnet.Network) *testnet.Networ
 	t.Helper()
 	host := copyNetwork(t, source)
 	for name := range netdir.MapReplicasToLedgers(source.LoadRegistry()) {
-		host.RequireNoError(host.Directory.SavePortableInitialMark(name, time.Now()))
+		host.RequireNoError(host.Directory.SaveInitialMark(name))
 	}
 	return host
 }
@@ -55,8 +54,8 @@ func TestBackupWithoutSigningKeysWritesNoBundle(t *testing.T) {
 	backup := copyNetwork(t, d.Network)
 	rotateKeys()
 	d.Network = backup
-	requireFailure(t, d.Run("bundle", "--all-hosts", "--replacement"), "`hopgate profile rotate b-validators`")
-	d.MustRun("bundle", "--all-hosts", "--replacement", "--allow-missing-keys")
+	requireFailure(t, d.Run("bundle", "--all-hosts"), "`hopgate profile rotate b-validators`")
+	d.MustRun("bundle", "--all-hosts", "--allow-missing-keys")
 	rotateKeys()
 	d.sendMessage()
 }

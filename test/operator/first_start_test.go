@@ -6,58 +6,142 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/fallowmere/hopgate/internal/deploy"
 	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/internal/testnet"
 )
 
-// countBundledMarks writes every host's bundle with flags, and returns the number of initial marks in them.
-func countBundledMarks(t *testing.T, network *testnet.Network, flags ...string) int {
+const singleLedgerTopology = "ledgers: [{name: a, replicas: 4, finality_delay_ms: 50}]"
+
+// writeLocalBundle returns a bundle with every process of network.
+func writeLocalBundle(t *testing.T, network *testnet.Network) netdir.Directory {
 	t.Helper()
-	output := t.TempDir()
-	network.MustRun(append([]string{"bundle", "--all-hosts", "--output", output}, flags...)...)
-	marks, err := filepath.Glob(netdir.Directory(output + "/*").GetInitialMarkPath("*"))
-	network.RequireNoError(err)
-	return len(marks)
+	bundle := t.TempDir() + "/bundle"
+	network.MustRun("bundle", "--host", "local", "--output", bundle)
+	return netdir.Directory(bundle)
 }
 
-func requireBundledMarks(t *testing.T, network *testnet.Network, expectedCount int, flags ...string) {
+// startEmptyHost runs a copy of bundle, which must wait for a first start.
+func startEmptyHost(t *testing.T, bundle netdir.Directory) *testnet.Network {
 	t.Helper()
-	if count := countBundledMarks(t, network, flags...); count != expectedCount {
-		t.Fatalf("the bundles have %d initial marks, expected %d", count, expectedCount)
+	host := testnet.New(t, "")
+	copyDirectory(t, bundle, host.Directory)
+	if result := host.Run("up"); result.ExitCode != 0 || !strings.Contains(result.Stderr, "`hopgate ledger first-start`") {
+		t.Fatalf("up gives %+v, expected a wait for the first start", result)
+	}
+	return host
+}
+
+func TestBundleThatIsInstalledAgainStartsNoLedger(t *testing.T) {
+	t.Parallel()
+	network := testnet.Init(t, testnet.Options{Topology: pairTopology})
+	bundle := writeLocalBundle(t, network)
+	backup, host := copyNetwork(t, network), startEmptyHost(t, bundle)
+	waitForFinding(t, network, "`hopgate ledger first-start a`")
+	requireFailure(t, host.Run("ledger", "first-start"), "not a bundle")
+	requireFailure(t, backup.Run("ledger", "first-start"), "no first-start permit for a")
+	for _, expected := range []string{"Started a, b.", "No ledger was waiting"} {
+		if output := network.MustRun("ledger", "first-start"); !strings.Contains(output, expected) {
+			t.Fatalf("first-start prints %q, expected %q", output, expected)
+		}
+	}
+	sendMessage(network)
+	host.MustRun("down")
+
+	startEmptyHost(t, bundle)
+	requireFailure(t, network.Run("ledger", "first-start"), "a has run before")
+	requireFailure(t, network.Run("ledger", "first-start", "--force"), "a has run before")
+	requireFailure(t, backup.Run("ledger", "first-start"), "no first-start permit for a")
+	requireFailure(t, network.Run("send", "--from", "a", "--to", "b", "--payload", "x", "--request-timeout", "1s"), "")
+}
+
+// interruptFirstStart leaves network as after a kill of `ledger first-start` before its first request.
+func interruptFirstStart(t *testing.T, network *testnet.Network) {
+	t.Helper()
+	credentials, err := network.Directory.LoadProcessCredentials(netdir.OperatorTool)
+	network.RequireNoError(err)
+	current, tokens := network.LoadRegistry(), map[string]uint64{}
+	testnet.WaitUntil(t, "every replica has answered", func() bool {
+		for _, status := range deploy.ListReplicaStatuses(t.Context(), credentials, current, current.GetLedgerByName("a").ID) {
+			tokens[status.Name] = status.FirstStartToken
+		}
+		return len(tokens) == 4
+	})
+	network.RequireNoError(network.Directory.ExchangeFirstStartPermit("a", tokens))
+}
+
+func TestInterruptedFirstStartContinuesOnlyWithItsProcesses(t *testing.T) {
+	t.Parallel()
+	network := testnet.Init(t, testnet.Options{Topology: singleLedgerTopology})
+	bundle := writeLocalBundle(t, network)
+	host := startEmptyHost(t, bundle)
+	interruptFirstStart(t, network)
+	copyNetwork(t, network).MustRun("ledger", "first-start") // network does not learn that the ledger has run.
+	host.MustRun("up")
+	host.MustRun("down")
+	startEmptyHost(t, bundle)
+	requireFailure(t, network.Run("ledger", "first-start"), "no first-start permit for a")
+}
+
+func TestLocalStartConsumesTheFirstStartPermit(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Options{Topology: singleLedgerTopology})
+	network.MustRun("down")
+	network.RequireNoError(os.RemoveAll(network.Directory.GetDataDirectory("")))
+	network.Run("up", "--timeout", "1s") // The ledger does not become ready.
+	requireFailure(t, network.Run("ledger", "first-start"), "no first-start permit for a")
+}
+
+func TestCopyOfTheOperatorDirectoryStartsALedgerOnlyByForce(t *testing.T) {
+	t.Parallel()
+	network := copyNetwork(t, testnet.Init(t, testnet.Options{Topology: singleLedgerTopology}))
+	host := startEmptyHost(t, writeLocalBundle(t, network))
+	requireFailure(t, network.Run("ledger", "first-start"), "--force")
+	network.MustRun("ledger", "first-start", "--force")
+	host.MustRun("up")
+	host.WaitForLeader("a")
+}
+
+func TestRenamedDirectoryKeepsItsFirstStartPermit(t *testing.T) {
+	t.Parallel()
+	network, renamed := testnet.Init(t, testnet.Options{Topology: singleLedgerTopology}), testnet.New(t, "")
+	network.RequireNoError(os.RemoveAll(string(renamed.Directory)))
+	network.RequireNoError(os.Rename(string(network.Directory), string(renamed.Directory)))
+	if !renamed.Directory.HasFirstStartPermit("a") {
+		t.Error("the renamed directory has no permit, expected that of init")
 	}
 }
 
-func TestCopyFromBeforeTheFirstBundleWritesNoInitialMarks(t *testing.T) {
+func TestAddedLedgerStartsOnceAndWithoutALateHost(t *testing.T) {
 	t.Parallel()
-	network := testnet.Init(t, testnet.Options{Topology: pairTopology})
-	backup, unusedBackup := copyNetwork(t, network), copyNetwork(t, network)
-	requireBundledMarks(t, network, 8)
-	requireBundledMarks(t, backup, 0)
-	requireBundledMarks(t, backup, 8, "--initial")
+	d := startDeployment(t)
+	result := d.Run("ledger", "add", "c", "--replicas", "4", "--finality-delay", "50ms", "--link", "a:light_client")
+	if result.ExitCode != 0 || !strings.Contains(result.Stderr, "`hopgate ledger first-start c`") {
+		t.Fatalf("ledger add gives %+v, expected it to name the first start", result)
+	}
+	for name := range d.hosts {
+		d.installBundle(name)
+	}
+	late := d.getHost("c-r4")
+	for _, host := range d.hosts {
+		if host != late {
+			host.MustRun("up")
+		}
+	}
+	d.MustRun("ledger", "first-start", "c")
+	late.MustRun("up")
+	d.MustRun("registry", "resume", "--keys-installed")
+	d.MustRun("send", "--from", "c", "--to", "b", "--payload", "x", "--wait")
 
-	// The file system may reuse the inode numbers of the deleted files.
-	network.RequireNoError(os.RemoveAll(string(network.Directory)))
-	copyDirectory(t, unusedBackup.Directory, network.Directory)
-	requireBundledMarks(t, network, 0)
+	d.runOnHosts("down", "c")
+	for _, name := range listReplicas("c") {
+		d.RequireNoError(os.RemoveAll(d.getHost(name).Directory.GetDataDirectory(name)))
+	}
+	d.runOnHosts("up", "c")
+	requireFailure(t, d.Run("ledger", "first-start"), "c has run before")
 }
 
-func TestRenamedDirectoryWritesInitialMarks(t *testing.T) {
-	t.Parallel()
-	network, renamed := testnet.Init(t, testnet.Options{Topology: pairTopology}), testnet.New(t, "")
-	network.RequireNoError(os.RemoveAll(string(renamed.Directory)))
-	network.RequireNoError(os.Rename(string(network.Directory), string(renamed.Directory)))
-	requireBundledMarks(t, renamed, 8)
-}
-
-func TestCopyFromBeforeTheFirstBundleAsksTheLedgers(t *testing.T) {
-	t.Parallel()
-	network := testnet.Init(t, testnet.Options{Topology: pairTopology})
-	backup := copyNetwork(t, network)
-	network.MustRun("up")
-	requireBundledMarks(t, backup, 0, "--initial")
-}
-
-func TestFailedBundleCommandKeepsTheInitialMarks(t *testing.T) {
+func TestFailedBundleCommandWritesNothing(t *testing.T) {
 	t.Parallel()
 	network := initFourHosts(t)
 	output := t.TempDir()
@@ -70,7 +154,6 @@ func TestFailedBundleCommandKeepsTheInitialMarks(t *testing.T) {
 	if entries, err := os.ReadDir(output); err != nil || len(entries) > 0 {
 		t.Errorf("the output has %v (error %v), expected nothing", entries, err)
 	}
-	requireBundledMarks(t, network, 8)
 }
 
 // A ledger cannot distinguish its first start from a repeated one, so a silent neighbour is no evidence.

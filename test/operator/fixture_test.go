@@ -40,12 +40,20 @@ func startDeployment(t *testing.T) *deployment {
 	for index := range 4 {
 		d.installBundle(fmt.Sprint("host", index))
 	}
-	d.runOnHosts("up")
+	d.startNewLedgers()
 	d.sendMessage()
 	return d
 }
 
-// installBundle copies a new bundle, which is written without --replacement, over the directory of host.
+// startNewLedgers starts every host, and returns when the replicas are ready.
+func (d *deployment) startNewLedgers() {
+	d.t.Helper()
+	d.runOnHosts("up")
+	d.MustRun("ledger", "first-start")
+	d.runOnHosts("up")
+}
+
+// installBundle copies a new bundle over the directory of host.
 func (d *deployment) installBundle(host string) {
 	d.t.Helper()
 	if d.hosts[host] == nil {

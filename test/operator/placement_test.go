@@ -42,7 +42,7 @@ func TestAddedLedgerAvoidsALostHost(t *testing.T) {
 	if slices.Sort(hosts); !slices.Equal(hosts, []string{"host0", "host1", "host2", "spare"}) {
 		t.Fatalf("the replicas of c are on %v, expected the running hosts and spare", hosts)
 	}
-	d.runOnHosts("up")
+	d.startNewLedgers()
 	d.WaitForLeader("c")
 	d.MustRun("registry", "resume", "--keys-installed")
 	d.MustRun("send", "--from", "c", "--to", "a", "--payload", "x", "--wait")

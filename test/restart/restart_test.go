@@ -42,6 +42,7 @@ func startDeployment(t *testing.T, replicaCount int) *deployment {
 		starts.Go(func() { host.Run("up") }) // The second up reports a failure.
 	}
 	starts.Wait()
+	d.MustRun("ledger", "first-start")
 	for _, host := range d.hosts {
 		host.MustRun("up")
 	}

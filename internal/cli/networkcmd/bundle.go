@@ -3,7 +3,6 @@ package networkcmd
 import (
 	"cmp"
 	"path/filepath"
-	"sync/atomic"
 
 	"github.com/spf13/cobra"
 
@@ -25,16 +24,14 @@ func newBundleCommand(c *command.Context) *cobra.Command {
 	isForAllHosts := flags.Bool("all-hosts", false, "write one bundle per host, as subdirectories of the output")
 	client := flags.String("client", "", "write this client's keys")
 	output := flags.StringP("output", "o", "", "new `directory` (default DIR/bundles/NAME)")
-	flags.BoolVar(&options.IsReplacement, "replacement", false, "the host has run before: its replicas recover from their ledgers")
-	flags.BoolVar(&options.RepeatsMarks, "initial", false,
-		"repeat a first bundle that was never used; a ledger that has run would start anew and lose its data")
+	flags.Bool("replacement", false, "no effect, because no bundle starts a ledger")
+	flags.Lookup("replacement").Hidden = true
 	flags.BoolVar(&options.AllowsMissingKeys, "allow-missing-keys", false,
 		"write the bundle although this directory lacks signing keys of the host")
 	flags.StringVar(&options.InstallDirectory, "install-directory", "/var/lib/hopgate", "path of the bundle on the host, for the units")
 	flags.StringVar(&options.InstallExecutable, "install-executable", "/usr/local/bin/hopgate", "path of the binary on the host, for the units")
 	bundle.MarkFlagsOneRequired("host", "all-hosts", "client")
 	bundle.MarkFlagsMutuallyExclusive("host", "all-hosts", "client")
-	bundle.MarkFlagsMutuallyExclusive("initial", "replacement")
 	bundle.RunE = func(running *cobra.Command, _ []string) error {
 		if c.Directory.HasOperatorKey() {
 			lock, err := rollout.Synchronize(running.Context(), rollout.Config{Directory: c.Directory, Logf: c.Logf})
@@ -55,8 +52,6 @@ func newBundleCommand(c *command.Context) *cobra.Command {
 		} else if names[0] == "" {
 			return command.UsageErrorf("the name is empty")
 		}
-		var omittedCount atomic.Int32
-		options.OnOmittedMark = func() { omittedCount.Add(1) }
 		outputs := map[string]netdir.Directory{}
 		for _, name := range names {
 			outputs[name] = netdir.Directory(cmp.Or(*output, filepath.Join(parent, name)))
@@ -74,10 +69,6 @@ func newBundleCommand(c *command.Context) *cobra.Command {
 			if err := c.Print(map[string]any{"name": name, "directory": directory}, "%s", directory); err != nil {
 				return err
 			}
-		}
-		if count := omittedCount.Load(); count > 0 {
-			c.Logf("%d replicas may have run from an earlier bundle or another copy of this directory, so they will "+
-				"recover from their ledgers. Only if those ledgers have never started, add --initial.", count)
 		}
 		return nil
 	}

@@ -78,9 +78,13 @@ func newUpCommand(c *command.Context) *cobra.Command {
 			return err
 		}
 		c.ShowProgress("")
-		explainedCount := result.WaitingForWitness + result.WaitingForRestore + result.WaitingForClocks + result.Diverged
+		explainedCount := result.WaitingForWitness + result.WaitingForRestore + result.WaitingForClocks + result.Diverged +
+			result.WaitingForFirstStart
 		if count := result.Waiting - explainedCount; count > 0 {
 			c.Logf("%d replicas are waiting for other replicas of their ledgers.", count)
+		}
+		if result.WaitingForFirstStart > 0 {
+			c.Logf("%d replicas are waiting: %s.", result.WaitingForFirstStart, deploy.DescribeFirstStart(result.EmptyLedgers))
 		}
 		if result.WaitingForWitness > 0 {
 			c.Logf("%d replicas are waiting for the rollback check of %s; `hopgate health` shows the remedy.",

@@ -28,7 +28,7 @@ func newLedgerCommand(c *command.Context) *cobra.Command {
 			func(row ledgerRow) []any {
 				return []any{row.ID, row.Name, len(row.Replicas), row.FinalityDelay.Std(), row.LinkCount, !row.NoTransit, formatLimit(row.RateLimit), row.RulesVersion, row.Paused, row.PhaseName}
 			}),
-		newLedgerAddCommand(c),
+		newLedgerAddCommand(c), newFirstStartCommand(c),
 		newLedgerEditCommand(c, "pause", "Delay all traffic into a ledger and refuse its sends", func(ledger *registry.Ledger) { ledger.Paused = true }),
 		newLedgerEditCommand(c, "resume", "Lift a ledger's pause, or end its draining", func(ledger *registry.Ledger) {
 			if ledger.Paused = false; ledger.Phase == registry.PhaseDraining {

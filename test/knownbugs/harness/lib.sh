@@ -13,11 +13,12 @@ create_hosts() {
 }
 start_hosts() {
   (for host in hosts/*; do run_hopgate "$host" up >>setup.log 2>&1 & done; wait)
+  run_setup net ledger first-start
   for host in hosts/*; do run_setup "$host" up; done
 }
 # install_keys copies processes/ and revisions/ of new bundles to every host directory.
 install_keys() {
-  rm -rf update; run_setup net bundle --all-hosts --replacement --output update
+  rm -rf update; run_setup net bundle --all-hosts --output update
   for host in update/*; do cp -a "$host/processes" "$host/revisions" "hosts/${host#update/}/"; done
 }
 # copy_operator_directory copies the files that "Back up" in docs/operations.md lists from net to $1.
