@@ -34,6 +34,7 @@ A second review looked for a fix without a new command.
 | **The mark has its creation time, and counts as a copy after 24 hours** | Chosen. A rebuild from a kept bundle or machine image is then an ordinary start on copies, with the same remedies. A first start that late costs one `--force-recovery`, and a single late host nothing, because it catches up from the originals |
 
 Within those 24 hours, or on hosts whose clocks are that far behind, the second installation equals the first, which must serve. Only the extra command could end that.
+It was built later, and replaced the expiry: [first-start.md](first-start.md).
 
 ## An earlier SDK's resend after a reconciliation: fixed
 

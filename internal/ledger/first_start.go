@@ -18,7 +18,11 @@ func (r *Replica) getFirstStartToken() uint64 {
 // have read token before the ledger's first start.
 func (r *Replica) AcceptFirstStart(token uint64) {
 	r.runEvent(func() {
-		if token == 0 || token != r.getFirstStartToken() {
+		if token != r.self.incarnation {
+			return
+		}
+		if r.getFirstStartToken() == 0 { // Its peers have accepted theirs first, and it has joined them.
+			r.recovery.diskAtStart.WasEmpty = false
 			return
 		}
 		r.env.Logger().Info("starting a new ledger on the empty disk", "ledger", r.config.Ledger)
