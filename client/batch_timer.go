@@ -3,6 +3,8 @@ package client
 import (
 	"cmp"
 	"time"
+
+	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
 )
 
 const (
@@ -21,47 +23,49 @@ type batchTimer struct {
 	batchedAt     time.Time
 	// dueAt is the deadline of the queued messages, once it is chosen.
 	dueAt time.Time
-	// A batch that is closed at tickAt, plus a multiple of tickInterval, reaches the leader exactly at a tick.
-	tickAt       time.Time
-	tickInterval time.Duration
-	// maxInterval is the last argument of recordInterval.
-	maxInterval time.Duration
+	// tick is the newest that the leader has reported.
+	tick leaderTick
+	// A batch that is closed at clockOrigin reaches the leader at the time 0 of its clock. It is zero until a response.
+	clockOrigin time.Time
+}
+
+// leaderTick is the next tick as of reportedAt. Both times are on the leader's clock.
+type leaderTick struct{ reportedAt, dueAt, interval time.Duration }
+
+func decodeTick(response *hopgatev1.SubmitStreamResponse) leaderTick {
+	dueAt := time.Duration(response.TickTimeUs) * time.Microsecond
+	return leaderTick{
+		reportedAt: dueAt - time.Duration(response.TickWaitUs)*time.Microsecond,
+		dueAt:      dueAt, interval: time.Duration(response.TickIntervalUs) * time.Microsecond,
+	}
 }
 
 // getDelay returns how long the queued messages still wait. A producer without unanswered transactions is idle.
 func (t *batchTimer) getDelay(now time.Time, isIdle bool) time.Duration {
-	switch {
+	switch interval := t.tick.interval; {
 	case !t.dueAt.IsZero():
-	case t.fixedInterval != 0 || t.tickInterval == 0 || isIdle || now.Sub(t.batchedAt) > maxBatchPause:
+	case t.fixedInterval != 0 || interval == 0 || t.clockOrigin.IsZero() || isIdle || now.Sub(t.batchedAt) > maxBatchPause:
 		t.dueAt = t.batchedAt.Add(cmp.Or(t.fixedInterval, defaultBatchInterval))
 	default:
-		t.dueAt = now.Add(min(t.wrapDuration(t.tickAt.Sub(now)-min(tickMargin, t.tickInterval/8)), maxBatchPause))
+		delay := t.clockOrigin.Add(t.tick.dueAt).Sub(now) - min(tickMargin, interval/8)
+		t.dueAt = now.Add(min((delay%interval+interval)%interval, maxBatchPause))
 	}
 	return t.dueAt.Sub(now)
 }
 
 func (t *batchTimer) recordBatch(now time.Time) { t.batchedAt, t.dueAt = now, time.Time{} }
 
-// recordTick notes that the batch of batchedAt was admitted wait before a tick. A batch that was delayed on
-// its way makes the tick seem early, so the estimate moves in that direction only slowly.
-func (t *batchTimer) recordTick(batchedAt time.Time, wait, interval time.Duration) {
-	sample, interval := batchedAt.Add(wait), min(interval, cmp.Or(t.maxInterval, interval))
-	if interval != t.tickInterval || interval == 0 {
-		t.tickAt, t.tickInterval = sample, interval
-		return
+// recordAdmission notes that the batch of batchedAt was admitted at tick.reportedAt. A batch that was delayed on
+// its way makes the leader's clock seem ahead, so the estimate moves in that direction only slowly.
+func (t *batchTimer) recordAdmission(batchedAt time.Time, tick leaderTick) {
+	t.recordTick(tick)
+	sample := batchedAt.Add(-tick.reportedAt)
+	t.clockOrigin = sample.Add(max(t.clockOrigin.Sub(sample), 0) * 7 / 8)
+}
+
+// recordTick keeps the newest tick. That of a heartbeat is newer than that of a response by the finality delay.
+func (t *batchTimer) recordTick(tick leaderTick) {
+	if tick.reportedAt >= t.tick.reportedAt {
+		t.tick = tick
 	}
-	earliness := interval/2 - t.wrapDuration(sample.Sub(t.tickAt)+interval/2)
-	t.tickAt = sample.Add(max(earliness, 0) * 7 / 8)
-}
-
-// recordInterval notes the interval of a heartbeat, which is newer than that of a response by the finality
-// delay. A leader only halves or doubles its interval, so tickAt is a tick of any shorter one.
-func (t *batchTimer) recordInterval(interval time.Duration) {
-	t.tickInterval = min(t.tickInterval, interval)
-	t.maxInterval = interval
-}
-
-// wrapDuration returns duration modulo tickInterval, which is never negative.
-func (t *batchTimer) wrapDuration(duration time.Duration) time.Duration {
-	return (duration%t.tickInterval + t.tickInterval) % t.tickInterval
 }

@@ -22,7 +22,7 @@ func TestBatchesArriveJustBeforeTicks(t *testing.T) {
 			if index > 0 && index != 10 && (wait < tickMargin || wait > tickMargin+4*time.Millisecond) {
 				t.Fatalf("with a transit time of %s, batch %d arrives %s before its tick", transit, index, wait)
 			}
-			timer.recordTick(now, wait, interval)
+			timer.recordAdmission(now, leaderTick{arrival.Sub(firstTick), arrival.Sub(firstTick) + wait, interval})
 			now = now.Add(5 * time.Millisecond)
 		}
 	}
@@ -41,7 +41,7 @@ func TestOnlyBusyProducerWithoutBatchIntervalWaitsForTick(t *testing.T) {
 	} {
 		timer := batchTimer{fixedInterval: test.fixedInterval * time.Millisecond}
 		timer.recordBatch(start)
-		timer.recordTick(start, 0, 80*time.Millisecond)
+		timer.recordAdmission(start, leaderTick{interval: 80 * time.Millisecond})
 		delay := max(timer.getDelay(start.Add(test.elapsed*time.Millisecond), test.isIdle), 0)
 		if delay != test.expected*time.Millisecond {
 			t.Errorf("%s: the delay is %s, expected %d ms", name, delay, test.expected)
@@ -49,13 +49,13 @@ func TestOnlyBusyProducerWithoutBatchIntervalWaitsForTick(t *testing.T) {
 	}
 }
 
-func TestHeartbeatShortensTheIntervalOfOlderResponses(t *testing.T) {
+func TestHeartbeatReplacesTheTicksOfOlderResponses(t *testing.T) {
 	var timer batchTimer
-	start := time.Unix(1000, 0)
-	timer.recordBatch(start)
-	timer.recordInterval(80 * time.Millisecond)
-	timer.recordTick(start, 0, 320*time.Millisecond)
-	if delay := timer.getDelay(start, false); delay != 80*time.Millisecond-tickMargin {
-		t.Errorf("the delay is %s, expected 80 ms minus the margin", delay)
+	start, now := time.Unix(1000, 0), time.Unix(1005, 0)
+	timer.recordBatch(now)
+	timer.recordTick(leaderTick{reportedAt: 5 * time.Second, dueAt: 5009 * time.Millisecond, interval: 56 * time.Millisecond})
+	timer.recordAdmission(start, leaderTick{dueAt: 30 * time.Millisecond, interval: 70 * time.Millisecond})
+	if delay := timer.getDelay(now.Add(20*time.Millisecond), false); delay != 45*time.Millisecond-tickMargin {
+		t.Errorf("the delay is %s, expected 45 ms minus the margin", delay)
 	}
 }

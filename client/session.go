@@ -149,7 +149,7 @@ func (p *Producer) handleResponse(s *session, response *hopgatev1.SubmitStreamRe
 	if response.Tag == 0 {
 		p.recordHeartbeat(response)
 		p.mutex.Lock()
-		s.batches.recordInterval(time.Duration(response.TickIntervalUs) * time.Microsecond)
+		s.batches.recordTick(decodeTick(response))
 		p.mutex.Unlock()
 		p.client.observeRevision(p.ledger, response.Revision)
 		p.client.startPoll(p.ledger)
@@ -173,8 +173,7 @@ func (p *Producer) handleResponse(s *session, response *hopgatev1.SubmitStreamRe
 	} else {
 		transmitted.results, transmitted.refusal, p.progressAt = results, nil, time.Now()
 		if transmitted.tag == response.Tag {
-			s.batches.recordTick(transmitted.transmittedAt, time.Duration(response.TickWaitUs)*time.Microsecond,
-				time.Duration(response.TickIntervalUs)*time.Microsecond)
+			s.batches.recordAdmission(transmitted.transmittedAt, decodeTick(response))
 		}
 	}
 	var finished []*operation

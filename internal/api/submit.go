@@ -42,18 +42,18 @@ type submission struct {
 	reservedBytes int
 	// time is the ledger's time, in a heartbeat.
 	time ir.Time
-	// tickWait and tickInterval are the results of Replica.GetNextTick after the admission.
-	tickWait, tickInterval time.Duration
+	// tick is the next one after the admission.
+	tick nextTick
 }
 
 // submit runs on the actor.
 func (s *server) submit(c *caller, transaction []byte, done func(submission)) {
 	var current *registry.Registry
-	var tickWait, tickInterval time.Duration
+	var tick nextTick
 	isLinkTransaction := ir.IsLinkTransaction(transaction)
 	finish := func(response []byte, err *ir.Error) {
 		answer := submission{response: response, err: err, registry: current}
-		answer.tickWait, answer.tickInterval = tickWait, tickInterval
+		answer.tick = tick
 		answer.reservedBytes = max(len(response)*c.response.expansion-submissionOverhead, 0)
 		if !c.answers.tryAdd(answer.reservedBytes) {
 			answer = submission{err: errAnswerDropped}
@@ -77,7 +77,7 @@ func (s *server) submit(c *caller, transaction []byte, done func(submission)) {
 		finish(nil, err)
 	} else {
 		s.Replica.Submit(transaction, finish)
-		tickWait, tickInterval = s.Replica.GetNextTick()
+		tick = readNextTick(s.Replica)
 	}
 }
 
@@ -184,13 +184,11 @@ func (q *answerQueue) flush(stream *submitStream) error {
 	q.answers = nil
 	q.mutex.Unlock()
 	for index, answer := range answers {
-		if err := stream.Send(&hopgatev1.SubmitStreamResponse{
-			Tag:            answer.tag,
-			Response:       answer.response,
-			Error:          convertError(answer.err, answer.leader),
-			TickWaitUs:     uint32(answer.tickWait.Microseconds()),
-			TickIntervalUs: uint32(answer.tickInterval.Microseconds()),
-		}); err != nil {
+		if err := stream.Send(answer.tick.addTo(&hopgatev1.SubmitStreamResponse{
+			Tag:      answer.tag,
+			Response: answer.response,
+			Error:    convertError(answer.err, answer.leader),
+		})); err != nil {
 			return err
 		}
 		answers[index] = submission{}
@@ -259,7 +257,7 @@ func (s *server) sendLeaderHeartbeat(ctx context.Context, stream *submitStream, 
 		current, err := s.checkLeader(c)
 		status := s.Replica.GetStatus()
 		answer := submission{registry: current, leader: status.LeaderName, time: status.MinBlockTime}
-		_, answer.tickInterval = s.Replica.GetNextTick()
+		answer.tick = readNextTick(s.Replica)
 		finish(answer, err)
 	})
 	if flushErr := queue.flush(stream); flushErr != nil {
@@ -270,8 +268,7 @@ func (s *server) sendLeaderHeartbeat(ctx context.Context, stream *submitStream, 
 	}
 	heartbeat := &hopgatev1.SubmitStreamResponse{Revision: answer.registry.Revision(), TimeMs: uint64(answer.time)}
 	heartbeat.Incarnation, heartbeat.RulesVersion = s.getIncarnationAndRules(answer.registry)
-	heartbeat.TickIntervalUs = uint32(answer.tickInterval.Microseconds())
-	return stream.Send(heartbeat)
+	return stream.Send(answer.tick.addTo(heartbeat))
 }
 
 func (s *server) getIncarnationAndRules(current *registry.Registry) (incarnation, rulesVersion uint32) {

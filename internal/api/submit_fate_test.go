@@ -177,8 +177,8 @@ func TestSubmitStreamReportsTheTicksOfTheLeader(t *testing.T) {
 	ctx := addCaller(t.Context(), s, keys.Identity{Kind: keys.KindProcess}, http.NoBody)
 	s.submit(getCaller(ctx), nil, func(final submission) { answer = final })
 	pending[0](nil, nil)
-	if answer.tickWait != testTickWait || answer.tickInterval != testTickInterval {
+	if answer.tick.wait != testTickWait || answer.tick.interval != testTickInterval {
 		t.Errorf("the answer has the ticks %s and %s, expected %s and %s",
-			answer.tickWait, answer.tickInterval, testTickWait, testTickInterval)
+			answer.tick.wait, answer.tick.interval, testTickWait, testTickInterval)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/fallowmere/hopgate/internal/ledger/schedule"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -66,8 +65,7 @@ func (p *proposer) advanceBlockTimer() {
 	r := p.replica
 	p.closeDueBlocks(r.env.Elapsed())
 	// Block times are rounded up, so small corrections of the clock leave a tick's time unchanged.
-	phase := schedule.GetPhase(r.config.TickGroup, r.config.BlockInterval.Std()) - time.Millisecond/4
-	p.scheduler.SetOrigin(phase - r.config.FinalityDelay.Std() - r.clock.stampOffset)
+	p.scheduler.SetOrigin(-time.Millisecond/4 - r.config.FinalityDelay.Std() - r.clock.stampOffset)
 	p.planBlock(r.env.Elapsed())
 	p.closeDueBlocks(r.env.Elapsed())
 	if p.openEntry.getDeadline(never, 0) <= r.env.Elapsed() {

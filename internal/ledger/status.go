@@ -80,7 +80,9 @@ type Status struct {
 	MinBlockTime ir.Time
 	// ApplyLag is how long the oldest block that is not applied has been final, or has waited for a disk.
 	// Of a leader's wait for barriers, only the current one counts.
-	ApplyLag         ir.Duration
+	ApplyLag ir.Duration
+	// TickInterval is that of GetNextTick.
+	TickInterval     time.Duration
 	UncommittedBytes int
 	PendingBytes     int
 	SubscriberCount  int
@@ -132,6 +134,7 @@ func (r *Replica) GetStatus() Status {
 	case r.leader == nil:
 		status.Role = RoleCandidate
 	}
+	_, status.TickInterval = r.GetNextTick()
 	if r.download != nil {
 		status.SnapshotBytes = r.download.offset
 	}

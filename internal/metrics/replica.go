@@ -30,6 +30,7 @@ func (e emitter) emitReplica(status ledger.Status) {
 		float64(len(status.Digests.DifferingPeers)))
 	e.emitGauge("replica_forwarded_agents", "Agents that reach this leader only through another replica.",
 		float64(len(status.ForwardedAgents)))
+	e.emitGauge("replica_tick_interval_seconds", "On a leader, the current time between ticks.", status.TickInterval.Seconds())
 	e.emitGauge("replica_uncommitted_bytes", "Size of the proposed blocks that are not committed.", float64(status.UncommittedBytes))
 	e.emitGauge("replica_pending_bytes", "Size of the committed blocks that are not applied.", float64(status.PendingBytes))
 	e.emitGauge("replica_subscribers", "Subscriptions of agents to the replica's checkpoints.", float64(status.SubscriberCount))

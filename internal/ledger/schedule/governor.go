@@ -1,74 +1,164 @@
 package schedule
 
-import "time"
+import (
+	"time"
 
-// A machine without spare CPU delivers sooner with fewer blocks. Its leaders keep applying blocks late,
-// whereas a stall, however long, affects one window of samples. So the governor counts late blocks.
+	"github.com/fallowmere/hopgate/internal/actor"
+)
+
+// The p99 overhead is about two intervals plus the waits for a CPU, and the CPU for ticks is inversely proportional to
+// the interval. Each further step of the interval therefore costs more latency and frees less CPU, so it needs a
+// busier machine. The level is a fixed function of the load, with hysteresis: ledgers that share a machine need no
+// coordination to agree on it. journal/adaptive-ticks.md has the measurements.
+var levels = [...]struct {
+	// percent of the configured interval is the time between ticks.
+	percent time.Duration
+	// maxPressure is the utilization above which the next level is better.
+	maxPressure float64
+}{{80, 0.60}, {100, 0.67}, {125, 0.73}, {160, 0.79}, {200, 0.86}, {280, 0.93}, {400, 2}}
+
 const (
-	// maxLevel is the largest number of times that the interval is doubled.
-	maxLevel = 2
-	// A block is late if its Apply starts maxOrdinaryLag after its finality.
+	// baseLevel has the configured interval. The level below it needs a known load and traffic.
+	baseLevel, maxLevel = 1, len(levels) - 1
+	// hysteresis exceeds what one step changes the pressure.
+	hysteresis = 0.07
+	// The groups' thresholds are spread over thresholdSpread, so that a shared machine's load changes in small steps.
+	thresholdSpread = 0.04
+	// A longer interval can save no more than the waits for a CPU. It adds at most this percentage of the configured
+	// interval per unit of actor.Load.RunQueueRatio, however busy other programs keep the machine.
+	percentPerRunQueueRatio = 45
+	// sampleWeight is the weight of a window in the moving averages.
+	sampleWeight = 0.3
+	// Two consecutive windows count at once, less burstMargin.
+	burstMargin = 0.08
+	// minBusyWorkRate is the admitted work per second, about 400 messages, that pays for the shortest interval.
+	// A ledger keeps that interval down to half of it.
+	minBusyWorkRate = 1 << 20
+
+	// A block is late if its Apply starts maxOrdinaryLag after its finality. Late blocks reveal what the load omits,
+	// such as a virtual machine's neighbours. They are counted, because a stall, however long, then affects one window.
 	maxOrdinaryLag = 8 * time.Millisecond
 	// A window of samples has at least this length and this count.
 	windowLength   = time.Second
 	minSampleCount = 6
 	// A window is overloaded if over 1/overloadedDivisor of its blocks are late, and calm with at most 1/calmDivisor.
-	overloadedDivisor, calmDivisor = 3, 8
-	// overloadedWindowCount consecutive overloaded windows double the interval.
-	overloadedWindowCount = 2
-	// The interval is halved after a hold time in which every window is calm. The hold time doubles
-	// whenever that proves wrong within maxHoldTime, so probes of an overloaded machine become rare.
-	minHoldTime = 4 * time.Second
-	maxHoldTime = 256 * time.Second
+	overloadedDivisor, calmDivisor = 3, 6
+	// overloadedWindowCount consecutive overloaded windows raise the level by overloadedStepCount.
+	overloadedWindowCount, overloadedStepCount = 2, 2
+
+	// The level falls by one after a hold time in which every window allows that. The hold time doubles whenever that
+	// proves wrong within maxHoldTime, so probes of an overloaded machine become rare.
+	minHoldTime     = 3 * time.Second
+	maxFailureCount = 6
+	maxHoldTime     = minHoldTime << maxFailureCount
 )
 
-// governor chooses how many times the interval is doubled. Doubling keeps the ticks on the shared grid.
+// window is the blocks and the transactions since startedAt.
+type window struct {
+	startedAt                    time.Duration
+	sampleCount, lateCount, work int
+}
+
+// governor chooses the index in levels.
 type governor struct {
 	level int
+	// thresholdOffset is added to each maxPressure.
+	thresholdOffset float64
 
-	windowStartedAt        time.Duration
-	sampleCount, lateCount int
+	window window
 	// overloadedCount is the number of consecutive overloaded windows at this level.
 	overloadedCount int
+	// meanLoad and meanWorkRate are moving averages. meanLoad.Cores is 0 while the load is unknown.
+	meanLoad, lastLoad actor.Load
+	meanWorkRate       float64
 
-	// calmSince is the last change of the level or the end of the last window with too many late blocks.
+	// calmSince is the last change of the level or the end of the last window that did not allow a lower one.
 	calmSince time.Duration
 	// loweredAt is the last decrease of the level, or 0 if an increase has followed it.
 	loweredAt time.Duration
-	holdTime  time.Duration
+	// failureCounts has, by level, the number of consecutive decreases to it that have proved wrong.
+	failureCounts [len(levels)]int
 }
 
-func (g *governor) addSample(lag, now time.Duration) {
-	if g.sampleCount == 0 {
-		g.windowStartedAt = now
+func newGovernor(group int) governor {
+	return governor{level: baseLevel, thresholdOffset: (spreadGroup(group) - 0.5) * thresholdSpread}
+}
+
+// addSample reports a block that was applied lag after its finality.
+func (g *governor) addSample(lag time.Duration, load actor.Load, now time.Duration) {
+	w := &g.window
+	if w.sampleCount == 0 {
+		w.startedAt = now
 	}
-	g.sampleCount++
+	w.sampleCount++
 	if lag > maxOrdinaryLag {
-		g.lateCount++
+		w.lateCount++
 	}
-	if g.sampleCount >= minSampleCount && now >= g.windowStartedAt+windowLength {
-		g.finishWindow(now)
-		g.sampleCount, g.lateCount = 0, 0
+	if w.sampleCount >= minSampleCount && now >= w.startedAt+windowLength {
+		g.updateMeans(load, float64(w.work)/(now-w.startedAt).Seconds())
+		g.updateLevel(load, now)
+		g.window, g.lastLoad = window{}, load
 	}
 }
 
-func (g *governor) finishWindow(now time.Duration) {
-	isLate := overloadedDivisor*g.lateCount > g.sampleCount
-	if g.overloadedCount++; !isLate {
+func (g *governor) updateMeans(load actor.Load, workRate float64) {
+	mix := func(mean *float64, sample float64) { *mean += sampleWeight * (sample - *mean) }
+	mix(&g.meanWorkRate, workRate)
+	if g.meanLoad.Cores == 0 || load.Cores == 0 {
+		g.meanLoad = load
+	}
+	mix(&g.meanLoad.Utilization, load.Utilization)
+	mix(&g.meanLoad.RunQueueRatio, load.RunQueueRatio)
+	mix(&g.meanLoad.LoopBusyFraction, load.LoopBusyFraction)
+}
+
+// findLevel returns the level for load, with margin added to its pressures.
+func (g *governor) findLevel(load actor.Load, margin float64) int {
+	maxPercent := float64(levels[0].percent) + percentPerRunQueueRatio*load.RunQueueRatio
+	if margin > 0 {
+		maxPercent *= 1 + 2*margin
+	}
+	for level, current := range levels[:maxLevel] {
+		limit := current.maxPressure + g.thresholdOffset - margin
+		if load.LoopBusyFraction <= limit && (load.Utilization <= limit || float64(levels[level+1].percent) > maxPercent) {
+			return level
+		}
+	}
+	return maxLevel
+}
+
+func (g *governor) updateLevel(load actor.Load, now time.Duration) {
+	if g.overloadedCount++; overloadedDivisor*g.window.lateCount <= g.window.sampleCount {
 		g.overloadedCount = 0
 	}
-	if calmDivisor*g.lateCount > g.sampleCount {
+	// Neither one busy second nor an average that is still falling raises the level.
+	neededLevel := min(g.findLevel(g.lastLoad, 0), g.findLevel(load, 0), g.findLevel(g.meanLoad, 0))
+	neededLevel = max(neededLevel, min(g.findLevel(g.lastLoad, -burstMargin), g.findLevel(load, -burstMargin)))
+	allowedLevel := max(g.findLevel(g.meanLoad, hysteresis), g.findLevel(load, 0))
+	if load.Cores == 0 || g.meanWorkRate < minBusyWorkRate {
+		allowedLevel = max(allowedLevel, baseLevel)
+	}
+	if allowedLevel >= g.level || calmDivisor*g.window.lateCount > g.window.sampleCount {
 		g.calmSince = now
 	}
 	switch {
-	case g.overloadedCount >= overloadedWindowCount && g.level < maxLevel:
-		if g.loweredAt != 0 && now-g.loweredAt < maxHoldTime {
-			g.holdTime = min(2*g.holdTime, maxHoldTime)
-		} else if g.loweredAt != 0 || g.holdTime == 0 {
-			g.holdTime = minHoldTime
-		}
-		g.level, g.overloadedCount, g.loweredAt = g.level+1, 0, 0
-	case g.level > 0 && now-g.calmSince >= g.holdTime:
+	case g.overloadedCount >= overloadedWindowCount:
+		g.raiseLevel(max(overloadedStepCount, (neededLevel-g.level+1)/2), now)
+	case neededLevel > g.level:
+		// The other ledgers of the machine take their steps too, so half of the distance is enough at first.
+		g.raiseLevel((neededLevel-g.level+1)/2, now)
+	case g.level < baseLevel && (load.Cores == 0 || g.meanWorkRate < minBusyWorkRate/2):
+		g.level, g.loweredAt = baseLevel, 0
+	case g.level > 0 && now-g.calmSince >= minHoldTime<<g.failureCounts[g.level-1]:
 		g.level, g.calmSince, g.loweredAt = g.level-1, now, now
 	}
+}
+
+func (g *governor) raiseLevel(stepCount int, now time.Duration) {
+	if count := &g.failureCounts[g.level]; g.loweredAt != 0 && now-g.loweredAt < maxHoldTime {
+		*count = min(*count+1, maxFailureCount)
+	} else if g.loweredAt != 0 {
+		*count = 0
+	}
+	g.level, g.overloadedCount, g.loweredAt, g.calmSince = min(g.level+stepCount, maxLevel), 0, 0, now
 }

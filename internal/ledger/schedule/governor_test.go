@@ -1,45 +1,176 @@
 package schedule
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/fallowmere/hopgate/internal/actor"
 )
 
-// runGovernor applies one block per interval for duration, and returns the time spent at each level.
-func runGovernor(g *governor, start, duration time.Duration, getLag func(now time.Duration) time.Duration) (
-	timeByLevel [maxLevel + 1]time.Duration,
-) {
-	for now := start; now < start+duration; {
-		interval := 80 * time.Millisecond << g.level
-		timeByLevel[g.level] += interval
-		now += interval
-		g.addSample(getLag(now), now+getLag(now))
-	}
-	return timeByLevel
+const (
+	baseInterval = 70 * time.Millisecond
+	busyWorkRate = 4 * minBusyWorkRate
+)
+
+// testLeader applies one block per interval.
+type testLeader struct {
+	governor
+	now         time.Duration
+	workRate    float64
+	timeByLevel [maxLevel + 1]time.Duration
+	changeCount int
 }
+
+func newTestLeader(group int) *testLeader {
+	return &testLeader{governor: newGovernor(group), workRate: busyWorkRate}
+}
+
+func (l *testLeader) runUntil(end time.Duration, load actor.Load, getLag func(now time.Duration) time.Duration) {
+	for l.now < end {
+		level := l.level
+		interval := baseInterval * levels[level].percent / 100
+		l.timeByLevel[level] += interval
+		l.now += interval
+		l.window.work += int(l.workRate * interval.Seconds())
+		l.addSample(getLag(l.now), load, l.now+getLag(l.now))
+		if l.level != level {
+			l.changeCount++
+		}
+	}
+}
+
+func getNoLag(time.Duration) time.Duration { return 0 }
 
 func TestStallsDoNotLengthenTheInterval(t *testing.T) {
-	timeByLevel := runGovernor(&governor{}, 0, time.Hour, func(now time.Duration) time.Duration {
+	leader := newTestLeader(0)
+	leader.runUntil(time.Hour, actor.Load{}, func(now time.Duration) time.Duration {
 		return max(900*time.Millisecond-now%(3100*time.Millisecond), time.Millisecond)
 	})
-	if timeByLevel[1] > 0 {
-		t.Errorf("the time by level is %v, expected only level 0", timeByLevel)
+	if leader.changeCount > 0 {
+		t.Errorf("the time by level is %v, expected only level %d", leader.timeByLevel, baseLevel)
 	}
 }
 
-func TestOverloadedMachineStaysAtTheLevelThatItCanCarry(t *testing.T) {
-	for neededLevel := 1; neededLevel <= maxLevel; neededLevel++ {
-		var g governor
-		timeByLevel := runGovernor(&g, 0, time.Hour, func(time.Duration) time.Duration {
-			return time.Duration(max(neededLevel-g.level, 0)) * time.Second
+func TestLateBlocksFindTheLevelThatAMachineOfUnknownLoadCanCarry(t *testing.T) {
+	for neededLevel := baseLevel + 1; neededLevel <= maxLevel; neededLevel++ {
+		leader := newTestLeader(0)
+		leader.runUntil(time.Hour, actor.Load{}, func(time.Duration) time.Duration {
+			return time.Duration(min(max(neededLevel-leader.level, 0), 1)) * time.Second
 		})
-		if timeByLevel[neededLevel] < time.Hour*98/100 {
-			t.Errorf("the time by level is %v, expected 98%% at level %d", timeByLevel, neededLevel)
+		nearTime := leader.timeByLevel[neededLevel]
+		if neededLevel < maxLevel {
+			nearTime += leader.timeByLevel[neededLevel+1]
 		}
-		const recoveryTime = maxLevel * (maxHoldTime + 10*time.Second)
-		runGovernor(&g, time.Hour, recoveryTime, func(time.Duration) time.Duration { return 0 })
-		if g.level != 0 {
-			t.Errorf("the level is %d after the overload, expected 0", g.level)
+		if nearTime < time.Hour*98/100 {
+			t.Errorf("the time by level is %v, expected 98%% at level %d or the next", leader.timeByLevel, neededLevel)
+		}
+		leader.runUntil(time.Hour+maxHoldTime+time.Minute, actor.Load{}, getNoLag)
+		if leader.level != baseLevel {
+			t.Errorf("the level is %d after the overload, expected %d", leader.level, baseLevel)
+		}
+	}
+}
+
+func TestLevelOfASteadyLoad(t *testing.T) {
+	for name, test := range map[string]struct {
+		load            actor.Load
+		workRate        float64
+		expectedPercent time.Duration
+	}{
+		"idle cores":                 {actor.Load{Cores: 32, Utilization: 0.4, RunQueueRatio: 0.2}, busyWorkRate, 80},
+		"idle cores, little traffic": {actor.Load{Cores: 32, Utilization: 0.2}, minBusyWorkRate / 4, 100},
+		"unknown load":               {actor.Load{}, busyWorkRate, 100},
+		"64% busy":                   {actor.Load{Cores: 32, Utilization: 0.64, RunQueueRatio: 1.2}, busyWorkRate, 100},
+		"82% busy":                   {actor.Load{Cores: 2, Utilization: 0.82, RunQueueRatio: 3}, busyWorkRate, 200},
+		"saturated":                  {actor.Load{Cores: 1, Utilization: 1, RunQueueRatio: 9}, busyWorkRate, 400},
+		"busy at a low priority":     {actor.Load{Cores: 2, Utilization: 1, RunQueueRatio: 0.05}, busyWorkRate, 80},
+		"busy event loop":            {actor.Load{Cores: 32, Utilization: 0.1, LoopBusyFraction: 0.82}, busyWorkRate, 200},
+	} {
+		leader := newTestLeader(1)
+		leader.workRate = test.workRate
+		leader.runUntil(20*time.Second, test.load, getNoLag)
+		if percent := levels[leader.level].percent; percent != test.expectedPercent {
+			t.Errorf("%s: the interval is %d%% of the configured one, expected %d%%", name, percent, test.expectedPercent)
+		}
+	}
+}
+
+func TestOneBusySecondKeepsTheLevel(t *testing.T) {
+	leader, calm := newTestLeader(0), actor.Load{Cores: 2, Utilization: 0.5, RunQueueRatio: 0.4}
+	leader.runUntil(20*time.Second, calm, getNoLag)
+	for leader.changeCount = 0; leader.now < 10*time.Minute; {
+		leader.runUntil(leader.now+900*time.Millisecond, actor.Load{Cores: 2, Utilization: 1, RunQueueRatio: 9}, getNoLag)
+		leader.runUntil(leader.now+10*time.Second, calm, getNoLag)
+	}
+	if leader.changeCount > 0 {
+		t.Errorf("the level changed %d times, expected 0", leader.changeCount)
+	}
+}
+
+// testMachine is leaders whose ticks use tickShare of their machine at the configured interval.
+type testMachine struct {
+	leaders          []*testLeader
+	tickShare, noise float64
+	random           *rand.Rand
+	now              time.Duration
+}
+
+// runFor returns the mean utilization. messageShare is the part that does not depend on the interval.
+func (m *testMachine) runFor(duration time.Duration, messageShare float64) (meanUtilization float64) {
+	for range duration / time.Second {
+		utilization := messageShare
+		for _, leader := range m.leaders {
+			utilization += m.tickShare * 100 / float64(levels[leader.level].percent) / float64(len(m.leaders))
+		}
+		meanUtilization += utilization / duration.Seconds()
+		measured := min(utilization+m.noise*m.random.NormFloat64(), 1)
+		m.now += time.Second
+		for _, leader := range m.leaders {
+			leader.runUntil(m.now, actor.Load{Cores: 2, Utilization: measured, RunQueueRatio: measured / (1.05 - measured)}, getNoLag)
+		}
+	}
+	return meanUtilization
+}
+
+func newTestMachine(leaderCount int, tickShare, noise float64) *testMachine {
+	machine := &testMachine{tickShare: tickShare, noise: noise, random: rand.New(rand.NewPCG(1, 2))}
+	for index := range leaderCount {
+		machine.leaders = append(machine.leaders, newTestLeader(index%12))
+	}
+	return machine
+}
+
+func TestLeadersOnAMachineSettle(t *testing.T) {
+	for _, leaderCount := range []int{1, 4, 60} {
+		for _, tickShare := range []float64{0.2, 0.5, 0.8} {
+			for messageShare := 0.05; messageShare < 0.7; messageShare += 0.05 {
+				machine := newTestMachine(leaderCount, tickShare, 0.04)
+				machine.runFor(5*time.Minute, messageShare)
+				for _, leader := range machine.leaders {
+					leader.changeCount = 0
+				}
+				utilization := machine.runFor(10*time.Minute, messageShare)
+				for _, leader := range machine.leaders {
+					if leader.changeCount > 10 || utilization > levels[leader.level].maxPressure+hysteresis {
+						t.Fatalf("%d leaders with tickShare %.2f and messageShare %.2f: one changed its level %d times in 10 minutes, "+
+							"and has level %d at a utilization of %.2f", leaderCount, tickShare, messageShare, leader.changeCount, leader.level, utilization)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestBurstLengthensTheIntervalWithinSeconds(t *testing.T) {
+	machine := newTestMachine(60, 0.2, 0.01)
+	for range 3 {
+		if utilization := machine.runFor(4*time.Minute, 0.15); utilization < 0.39 {
+			t.Fatalf("the utilization between bursts is %.2f, expected the shortest interval with 0.40", utilization)
+		}
+		machine.runFor(4*time.Second, 0.7)
+		if utilization := machine.runFor(16*time.Second, 0.7); utilization > 0.83 {
+			t.Fatalf("the utilization of a burst is %.2f, expected at most 0.83 of 0.95", utilization)
 		}
 	}
 }

@@ -28,9 +28,13 @@ func FindGroup(current *registry.Registry, ledger ir.LedgerID) int {
 	return 0
 }
 
-// GetPhase returns a ledger time at which a tick's block is final on the ledgers of group. Multiples of the
-// golden ratio spread any number of groups evenly, also over the doubled intervals.
-func GetPhase(group int, interval time.Duration) time.Duration {
+// spreadGroup maps the groups to [0, 1). Multiples of the golden ratio spread any number of them evenly.
+func spreadGroup(group int) float64 {
 	_, fraction := math.Modf(float64(group) * math.Phi)
-	return time.Duration((float64(group%(1<<maxLevel)) + fraction) * float64(interval)).Truncate(time.Millisecond)
+	return fraction
+}
+
+// GetPhase returns a ledger time at which a tick's block is final on the ledgers of group that have interval.
+func GetPhase(group int, interval time.Duration) time.Duration {
+	return time.Duration(spreadGroup(group) * float64(interval)).Truncate(time.Millisecond)
 }

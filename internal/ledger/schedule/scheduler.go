@@ -4,13 +4,14 @@
 // Most of a block's cost is its certificate and its batches. Blocks with output, the regular ones, therefore
 // close on a grid of ticks, which the ledgers of one relayer share. New messages wait for a tick. Messages in
 // transit get a subtick if the tick is too late for their budget. Transactions without output get an interim
-// block, which needs no certificate. journal/block-schedule.md has the measurements.
+// block, which needs no certificate. The interval follows the load. journal/block-schedule.md has the measurements.
 package schedule
 
 import (
 	"math"
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/actor"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -47,30 +48,35 @@ type Deadlines struct{ Regular, Interim time.Duration }
 // Scheduler is the schedule of one leader.
 type Scheduler struct {
 	baseInterval time.Duration
+	group        int
 	governor     governor
-	// origin is a tick of every interval that the governor may choose.
+	// origin plus the group's phase is a tick.
 	origin                                     time.Duration
 	lastAdmittedAt, lastBlockAt, lastRegularAt time.Duration
 	sends                                      sendHistory
 	lastLateSendAt                             time.Duration
 }
 
-// NewScheduler returns the schedule of an idle ledger with the configured interval.
-func NewScheduler(interval time.Duration) Scheduler {
+// NewScheduler returns the schedule of an idle ledger with the configured interval. group is the result of FindGroup.
+func NewScheduler(interval time.Duration, group int) Scheduler {
 	return Scheduler{
-		baseInterval:   interval,
+		baseInterval: interval, group: group, governor: newGovernor(group),
 		lastAdmittedAt: -Never, lastBlockAt: -Never, lastRegularAt: -Never, sends: sendHistory{dueAt: -Never},
 	}
 }
 
-// SetOrigin aligns the grid, so that origin is a tick.
+// SetOrigin aligns the grid. A block that closes at origin is final at the ledger time 0.
 func (s *Scheduler) SetOrigin(origin time.Duration) { s.origin = origin }
 
-// GetInterval returns the time between ticks: the configured one, or a multiple while the machine is overloaded.
-func (s *Scheduler) GetInterval() time.Duration { return s.baseInterval << s.governor.level }
+// GetInterval returns the time between ticks: from 0.8 to 4 times the configured one, in whole milliseconds.
+func (s *Scheduler) GetInterval() time.Duration {
+	return (s.baseInterval * levels[s.governor.level].percent / 100).Round(time.Millisecond)
+}
 
-// RecordApplyLag reports the time from a block's finality to the start of its Apply.
-func (s *Scheduler) RecordApplyLag(lag, now time.Duration) { s.governor.addSample(lag, now) }
+// RecordApplyLag reports the time from a block's finality to the start of its Apply, and the leader's current load.
+func (s *Scheduler) RecordApplyLag(lag time.Duration, load actor.Load, now time.Duration) {
+	s.governor.addSample(lag, load, now)
+}
 
 // RecordBlock reports that a block was closed, for its Interim deadline or else for its Regular one.
 func (s *Scheduler) RecordBlock(now time.Duration, isInterim bool) {
@@ -87,7 +93,7 @@ func (s *Scheduler) GetNextTick(earliest time.Duration) time.Duration {
 
 func (s *Scheduler) roundUp(earliest, period time.Duration) time.Duration {
 	earliest = max(earliest, s.lastRegularAt+minTickDistance)
-	return earliest + ((s.origin-earliest)%period+period)%period
+	return earliest + ((s.origin+GetPhase(s.group, s.GetInterval())-earliest)%period+period)%period
 }
 
 func (s *Scheduler) scaleInterval(percent time.Duration) time.Duration {
@@ -111,6 +117,7 @@ func (s *Scheduler) GetContinuationDeadline() time.Duration {
 func (s *Scheduler) AddTransaction(
 	timing *statemachine.Timing, work int, now time.Duration, blockTime ir.Time,
 ) Deadlines {
+	s.governor.window.work += work
 	if timing.IsDeferrable {
 		return Deadlines{Regular: s.GetTimerDeadline(now + maxDeferral), Interim: Never}
 	}

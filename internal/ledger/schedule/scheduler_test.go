@@ -20,7 +20,7 @@ var sendTiming = statemachine.Timing{StartsMessages: true}
 
 // newBusyScheduler returns a scheduler that has closed a block with a send at firstTick.
 func newBusyScheduler() *Scheduler {
-	s := NewScheduler(testInterval)
+	s := NewScheduler(testInterval, 0)
 	for _, tick := range []time.Duration{firstTick - testInterval, firstTick} {
 		s.AddTransaction(&sendTiming, 1, tick-time.Millisecond, testTime)
 		s.RecordBlock(tick, false)

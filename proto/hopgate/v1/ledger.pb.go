@@ -232,11 +232,13 @@ type SubmitStreamResponse struct {
 	RulesVersion uint32 `protobuf:"varint,7,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
 	// With a response: the time from the transaction's admission to the leader's next tick, and between ticks.
 	// A busy ledger puts new messages into a block at each tick, so a client needs one transaction per tick.
-	// A heartbeat has the current tick_interval_us. 0 means that the leader has no ticks.
+	// A heartbeat has the current values, which change with the leader's load. An interval of 0 means no ticks.
 	TickWaitUs     uint32 `protobuf:"varint,8,opt,name=tick_wait_us,json=tickWaitUs,proto3" json:"tick_wait_us,omitempty"`
 	TickIntervalUs uint32 `protobuf:"varint,9,opt,name=tick_interval_us,json=tickIntervalUs,proto3" json:"tick_interval_us,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The time of that tick, on a monotonic clock whose origin is constant during a stream.
+	TickTimeUs    uint64 `protobuf:"varint,10,opt,name=tick_time_us,json=tickTimeUs,proto3" json:"tick_time_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitStreamResponse) Reset() {
@@ -328,6 +330,13 @@ func (x *SubmitStreamResponse) GetTickWaitUs() uint32 {
 func (x *SubmitStreamResponse) GetTickIntervalUs() uint32 {
 	if x != nil {
 		return x.TickIntervalUs
+	}
+	return 0
+}
+
+func (x *SubmitStreamResponse) GetTickTimeUs() uint64 {
+	if x != nil {
+		return x.TickTimeUs
 	}
 	return 0
 }
@@ -4064,7 +4073,7 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\aresults\x18\x01 \x03(\v2\x1b.hopgate.v1.OperationResultR\aresults\"I\n" +
 	"\x13SubmitStreamRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12 \n" +
-	"\vtransaction\x18\x02 \x01(\fR\vtransaction\"\xb5\x02\n" +
+	"\vtransaction\x18\x02 \x01(\fR\vtransaction\"\xd7\x02\n" +
 	"\x14SubmitStreamResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x1a\n" +
 	"\bresponse\x18\x02 \x01(\fR\bresponse\x12'\n" +
@@ -4075,7 +4084,10 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\rrules_version\x18\a \x01(\rR\frulesVersion\x12 \n" +
 	"\ftick_wait_us\x18\b \x01(\rR\n" +
 	"tickWaitUs\x12(\n" +
-	"\x10tick_interval_us\x18\t \x01(\rR\x0etickIntervalUs\"(\n" +
+	"\x10tick_interval_us\x18\t \x01(\rR\x0etickIntervalUs\x12 \n" +
+	"\ftick_time_us\x18\n" +
+	" \x01(\x04R\n" +
+	"tickTimeUs\"(\n" +
 	"\x16GetSourceStatusRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"K\n" +
 	"\x17GetSourceStatusResponse\x120\n" +
