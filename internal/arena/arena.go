@@ -2,9 +2,9 @@
 package arena
 
 import (
-	"reflect"
 	"slices"
 	"sync/atomic"
+	"unsafe"
 )
 
 const (
@@ -54,7 +54,7 @@ func (a *Arena[T]) Allocate(count int) []T {
 func (a *Arena[T]) AllocateOne() *T { return &a.Allocate(1)[0] }
 
 func getChunkLength[T any](index int) int {
-	return minChunkBytes << min(index, maxDoublingCount) / int(reflect.TypeFor[T]().Size())
+	return minChunkBytes << min(index, maxDoublingCount) / int(unsafe.Sizeof(*new(T)))
 }
 
 // Reset invalidates all elements. What they refer to stays reachable until the next Reset at the latest.

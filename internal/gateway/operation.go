@@ -28,7 +28,7 @@ func (g *Gateway) applyOperation(
 ) (result ir.OperationResult) {
 	switch operation := operation.(type) {
 	case *ir.Send:
-		result.Sent, result.Err = g.source.SendForClient(client, operation, payloadHash, isResending)
+		result = g.source.SendForClient(client, operation, payloadHash, isResending)
 	case *ir.Call:
 		result = g.callApplication(client, operation)
 	case *ir.Cancel:
@@ -48,7 +48,6 @@ func (g *Gateway) applyOperation(
 	case *ir.Resolve:
 		result.Err = g.source.ResolveMessage(client, operation)
 	}
-	result.Digests = g.source.ListSentDigests(result.Sent)
 	return result
 }
 
@@ -64,5 +63,5 @@ func (g *Gateway) callApplication(client *registry.Client, call *ir.Call) ir.Ope
 	if handlerErr != nil {
 		return ir.OperationResult{Err: &ir.Error{Code: ir.CodeApplicationError, Detail: handlerErr.Error()}}
 	}
-	return ir.OperationResult{Sent: sent, Output: output}
+	return ir.OperationResult{Sent: sent, Digests: g.source.ListSentDigests(sent), Output: output}
 }

@@ -29,6 +29,9 @@ func (r *Reserve) Add(owner string, amount, size, limit uint64) {
 // A member of several owners gets one share of limit in total, and beyond that 1/16 of the free part at each.
 func (r *Reserve) AllowsMember(owner, member string, amount, size, limit uint64) bool {
 	before, after := getExcess(size, limit), getExcess(size+amount, limit)
+	if after == 0 {
+		return true
+	}
 	usedByOwner := min(r.Charges.Used[owner], before)
 	used := min(r.Members[owner].Used[member], usedByOwner)
 	// The owner's share shrinks as other owners add, and another owner can name the member falsely. Neither may

@@ -59,7 +59,7 @@ func (d *Destination) MigrateOutcomes() {
 // IsStatusTrue reports whether the decisions prove claimed, which is a destination's status.
 func (d *Destination) IsStatusTrue(claimed ir.Status) bool {
 	sequence := claimed.ID.Sequence
-	stream := d.inStreams[claimed.ID.Stream]
+	stream := d.inStreams.Get(claimed.ID.Stream)
 	if stream == nil {
 		return false
 	}

@@ -189,7 +189,7 @@ func (d *Destination) drainChannelsV1() {
 		c := d.loadChannel(d.state.Draining[0])
 		d.state.Draining = d.state.Draining[1:]
 		id, _, _ := persist.DecodeChannel(c.name)
-		stream := d.inStreams[id]
+		stream := d.inStreams.Get(id)
 		sequence, ok := d.findDrainable(c)
 		for ; ok && budget > 0 && !d.block.Work.IsSpent(); budget-- {
 			d.drainMessage(stream, c, sequence)

@@ -7,7 +7,7 @@ import (
 
 // GetDecided returns the verdicts of the stream with id, which later blocks change.
 func (d *Destination) GetDecided(id ir.Stream) *seqset.VerdictSet {
-	if stream := d.inStreams[id]; stream != nil {
+	if stream := d.inStreams.Get(id); stream != nil {
 		return &stream.Decided
 	}
 	return &seqset.VerdictSet{}

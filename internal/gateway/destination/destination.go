@@ -33,7 +33,7 @@ type Destination struct {
 	host    *apphost.Host
 	state   *State
 	// inStreams indexes state.
-	inStreams map[ir.Stream]*inStream
+	inStreams collections.StreamIndex[inStream]
 	// acknowledgementsDueAt is at or before the DueAt of every pending acknowledgement.
 	acknowledgementsDueAt ir.Time
 	// mayHaveReady is set while any stream has Waiting.Ready messages, so that most blocks visit no idle stream.
@@ -56,7 +56,7 @@ func Open(
 ) *Destination {
 	d := &Destination{
 		block: context, restore: tracker, links: table, history: log, host: host, state: state,
-		inStreams: map[ir.Stream]*inStream{}, mayHaveReady: true,
+		mayHaveReady: true,
 	}
 	for _, stream := range d.state.InStreams {
 		d.attachInStream(stream)

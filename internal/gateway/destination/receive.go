@@ -66,21 +66,22 @@ type inStream struct {
 func (d *Destination) attachInStream(stream *inStream) {
 	stream.index = d.block.Store.Queue(fmt.Sprintf("decisions/%d/%s", stream.Stream.Source, stream.Stream.Application))
 	stream.Digests.Attach(d.block.Store, stream.Stream)
-	d.inStreams[stream.Stream] = stream
+	d.inStreams.Add(stream.Stream, stream)
 }
 
 func (d *Destination) openInStream(id ir.Stream) *inStream {
-	if d.inStreams[id] == nil {
-		stream := &inStream{Stream: id}
+	stream := d.inStreams.Get(id)
+	if stream == nil {
+		stream = &inStream{Stream: id}
 		d.state.InStreams = append(d.state.InStreams, stream)
 		d.attachInStream(stream)
 	}
-	return d.inStreams[id]
+	return stream
 }
 
 // checkStreamLimits says whether the replay state can take id.
 func (d *Destination) checkStreamLimits(id ir.MessageID) *ir.Error {
-	stream := d.inStreams[id.Stream]
+	stream := d.inStreams.Get(id.Stream)
 	sequence := id.Sequence
 	if sequence > ir.IncarnationSpan &&
 		(stream == nil || stream.Decided.Watermark < sequence-sequence%ir.IncarnationSpan) {

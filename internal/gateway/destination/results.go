@@ -59,7 +59,7 @@ func (d *Destination) ReceiveResultRelease(packet *ir.Packet, header *ir.Header)
 	if err != nil {
 		return ir.Errorf(ir.CodeMalformed, "result release: %v", err)
 	}
-	stream := d.inStreams[header.ID.Stream]
+	stream := d.inStreams.Get(header.ID.Stream)
 	if stream == nil || stream.Results.IsEmpty() { // only a registered application has results
 		return nil
 	}

@@ -9,7 +9,7 @@ import (
 // LocateDecision implements the method of inspect.Gateway.
 func (d *Destination) LocateDecision(id ir.MessageID, position uint64) inspect.Candidate {
 	candidate := inspect.Candidate{ID: id, Registry: d.block.Registry}
-	stream, status := d.inStreams[id.Stream], &candidate.Status
+	stream, status := d.inStreams.Get(id.Stream), &candidate.Status
 	if stream == nil || stream.Decided.Get(id.Sequence) == 0 {
 		status.RestoreErr = d.restore.CheckSourceRestored(id.Source)
 	}

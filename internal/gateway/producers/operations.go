@@ -17,12 +17,13 @@ var ErrTransactionWork = ir.Errorf(ir.CodeTooLarge,
 type RunOperation func(index int) ir.OperationResult
 
 // applyOperations runs operations in order until their results exceed ir.ResponseBudget, or their work
-// reaches maxTransactionWork.
+// reaches maxTransactionWork. The results are valid until its next call.
 func (t *Table) applyOperations(
 	transaction *ir.ClientTransaction, run RunOperation, fences *channelFences,
 ) []ir.OperationResult {
 	operations := transaction.Operations
-	results := make([]ir.OperationResult, len(operations))
+	t.results.Reset()
+	results := t.results.Allocate(len(operations))
 	size := 0
 	t.block.Work.TransactionLimit = t.block.Work.GetUsed() + maxTransactionWork
 	for index, operation := range operations {

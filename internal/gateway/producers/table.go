@@ -3,6 +3,7 @@
 package producers
 
 import (
+	"github.com/fallowmere/hopgate/internal/arena"
 	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/quota"
 	"github.com/fallowmere/hopgate/internal/gateway/restore"
@@ -33,6 +34,7 @@ type Table struct {
 	// expiries has each producer's key after the time at which it may be forgotten.
 	expiries statemachine.Queue
 	filter   keyFilter
+	results  arena.Arena[ir.OperationResult]
 }
 
 // Open returns the Table in the store of context.

@@ -42,6 +42,9 @@ func (b *Backlog) GetBound(destination ir.LedgerID, total uint64) uint64 {
 // CheckBytes says whether owner may add size bytes to a backlog of total bytes. An owner's share is
 // divided among destinations as limit is among owners, so a dead destination leaves room for the others.
 func (b *Backlog) CheckBytes(owner string, destination ir.LedgerID, size, total, limit uint64) *ir.Error {
+	if total+size <= limit/2 { // Both shares are then larger, whoever holds the bytes.
+		return nil
+	}
 	used, usedForDestination := b.Owners.Used[owner], uint64(0)
 	if quota := b.Destinations[destination]; quota != nil {
 		usedForDestination = quota.Used[owner]

@@ -1,6 +1,7 @@
 package seqset
 
 import (
+	"encoding/binary"
 	"fmt"
 
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
@@ -34,7 +35,8 @@ type DigestLog struct {
 	stream ir.Stream
 	store  statemachine.Store
 	runs   []statemachine.Queue
-	buffer []byte
+	// buffer is the memory of one encoded record.
+	buffer [binary.MaxVarintLen64 + 1 + len(ir.Hash{})]byte
 }
 
 // DigestRecord is an entry of a DigestLog. The zero value is no entry.
@@ -67,8 +69,7 @@ func (d *DigestLog) openRun() {
 
 // Add stores the record of a sequence that has none.
 func (d *DigestLog) Add(record DigestRecord) {
-	d.buffer = wire.AppendBool(wire.AppendUint(d.buffer[:0], record.Sequence), record.HasResult)
-	d.buffer = append(d.buffer, record.Digest[:]...)
+	encoded := append(wire.AppendBool(wire.AppendUint(d.buffer[:0], record.Sequence), record.HasResult), record.Digest[:]...)
 	for index := range maxDigestRuns {
 		if index == len(d.runs) {
 			d.RunEnds = append(d.RunEnds, 0)
@@ -76,13 +77,13 @@ func (d *DigestLog) Add(record DigestRecord) {
 		}
 		if d.RunEnds[index] < record.Sequence {
 			d.RunEnds[index] = record.Sequence
-			d.runs[index].Append(d.buffer)
+			d.runs[index].Append(encoded)
 			return
 		}
 	}
 	d.releaseKeys(2) // more than this call adds, so that the release keeps up at any rate
 	d.Keyed.Add(record.Sequence)
-	d.store.Set(persist.GetMessageKey(persist.PrefixDigest, d.stream, record.Sequence), d.buffer)
+	d.store.Set(persist.GetMessageKey(persist.PrefixDigest, d.stream, record.Sequence), encoded)
 }
 
 // Get returns the digest of sequence if it is retained.

@@ -50,7 +50,7 @@ func (s *Source) loadOutChannel(stream ir.Stream, sender, channel string) outCha
 	// Lost blocks may have continued a client's channel, and its next message would skip theirs. An application's
 	// state was rolled back with its channel. HasUnreconciledChannels covers those, and unrecorded ones.
 	if sender != "" && !c.isClosed() && c.last > 0 && c.last <= s.block.Ledger.Incarnation.GetOffset() {
-		if isIdleV1 := !c.isCounted && !s.outStreams[stream].isUnsettled(c.last); !isIdleV1 || !s.block.HasRulesV3() {
+		if isIdleV1 := !c.isCounted && !s.outStreams.Get(stream).isUnsettled(c.last); !isIdleV1 || !s.block.HasRulesV3() {
 			c.next, c.last = 0, 0
 		}
 	}
@@ -208,7 +208,7 @@ func (s *Source) DeleteChannel(client *registry.Client, operation *ir.DeleteChan
 		return ir.Errorf(ir.CodeInvalidArgument,
 			"channel %q has %d unsettled messages; delete it once they have settled",
 			operation.Channel, c.unsettledCount)
-	case s.outStreams[stream].Settled.Watermark < s.outStreams[stream].UnboundThrough:
+	case s.outStreams.Get(stream).Settled.Watermark < s.outStreams.Get(stream).UnboundThrough:
 		return ir.Errorf(ir.CodeInvalidArgument,
 			"the stream has unsettled messages from before the upgrade; delete the channel once they have settled")
 	}

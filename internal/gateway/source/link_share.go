@@ -40,6 +40,9 @@ func (s *Source) checkLinkShares(stream *outStream, route routing.Route, owner s
 
 // chargeLinkShares counts the sends of plan in one step per link, as chargePlan does.
 func (s *Source) chargeLinkShares(plan *sendPlan) {
+	if !s.refreshBottlenecks().hasRateLimit {
+		return
+	}
 	var counts map[ir.LinkID]*int64
 	for index := range plan.sends {
 		send := &plan.sends[index]
@@ -64,6 +67,18 @@ type bottleneckKey struct {
 type bottleneckCache struct {
 	registry *registry.Registry
 	results  map[bottleneckKey]bool
+	// hasRateLimit is set if any link has one.
+	hasRateLimit bool
+}
+
+func (s *Source) refreshBottlenecks() *bottleneckCache {
+	if current := s.block.Registry; s.bottlenecks.registry != current {
+		s.bottlenecks = bottleneckCache{
+			registry: current, results: map[bottleneckKey]bool{},
+			hasRateLimit: slices.ContainsFunc(current.GetAllRecords().Links, func(link registry.Link) bool { return link.RateLimit > 0 }),
+		}
+	}
+	return &s.bottlenecks
 }
 
 // isBottleneck reports whether a backlog at the rate limit of link, a part of route, would hold back another client.
@@ -72,11 +87,8 @@ func (s *Source) isBottleneck(stream *outStream, route routing.Route, link ir.Li
 	if !s.block.HasRulesV3() || s.getLinkRate(link).Burst == 0 {
 		return false
 	}
-	if s.bottlenecks.registry != s.block.Registry {
-		s.bottlenecks = bottleneckCache{registry: s.block.Registry, results: map[bottleneckKey]bool{}}
-	}
 	key := bottleneckKey{stream: stream.Stream, link: link, floor: route.Floor}
-	result, isKnown := s.bottlenecks.results[key]
+	result, isKnown := s.refreshBottlenecks().results[key]
 	if !isKnown {
 		result = countWriters(s.block.Registry) > 1 && !s.canAvoidLink(stream, link, route.Floor+maxLinkBacklog)
 		s.bottlenecks.results[key] = result

@@ -166,7 +166,7 @@ func (s *Source) recordSent(stream *outStream, sequence uint64, digest ir.Hash) 
 // ListSentDigests returns the digests of messages that the current block saved.
 func (s *Source) ListSentDigests(ids []ir.MessageID) (digests []ir.Hash) {
 	for _, id := range ids {
-		if digest, ok := s.outStreams[id.Stream].Digests.Get(id.Sequence); ok { // rules version 1 retain none
+		if digest, ok := s.outStreams.Get(id.Stream).Digests.Get(id.Sequence); ok { // rules version 1 retain none
 			digests = append(digests, digest)
 		}
 	}

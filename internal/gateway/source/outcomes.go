@@ -20,7 +20,7 @@ func (s *Source) logOutcome(stream *outStream, header *ir.Header, caller string,
 
 // GetSettled returns the verdicts of the stream with id, which later blocks change, and its next sequence.
 func (s *Source) GetSettled(id ir.Stream) (verdicts *seqset.VerdictSet, next uint64) {
-	if stream := s.outStreams[id]; stream != nil {
+	if stream := s.outStreams.Get(id); stream != nil {
 		return &stream.Settled, stream.GetNextSequence()
 	}
 	return &seqset.VerdictSet{}, 1

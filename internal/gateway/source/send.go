@@ -30,6 +30,8 @@ type plannedSend struct {
 	// message has only its Payload until saveMessage.
 	message     backlog.Message
 	payloadHash ir.Hash
+	// digest is set by makeFirstAttempt.
+	digest ir.Hash
 	// channel is the record of an ordered message's channel before the message.
 	channel outChannel
 }
@@ -127,13 +129,17 @@ func (s *Source) checkSendLimits(plan *sendPlan, send *ir.Send, timeout ir.Durat
 	return s.checkSendRate(plan.owner)
 }
 
-// commitSends saves the planned messages and makes their first attempts.
+// commitSends saves the planned messages and makes their first attempts. The IDs are valid until the next block.
 func (s *Source) commitSends(plan *sendPlan) (ids []ir.MessageID) {
+	if len(plan.sends) == 0 {
+		return nil
+	}
+	ids = s.sentIDs.Allocate(len(plan.sends))
 	s.chargePlan(plan)
 	s.chargeLinkShares(plan)
 	for index := range plan.sends {
 		s.saveMessage(&plan.sends[index])
-		ids = append(ids, plan.sends[index].header.ID)
+		ids[index] = plan.sends[index].header.ID
 	}
 	return ids
 }
@@ -162,6 +168,7 @@ func (s *Source) makeFirstAttempt(send *plannedSend, isSent bool) {
 	if isSent {
 		s.links.EnqueueOwnedPacket(packet, group.Owner)
 	}
+	send.digest = packet.Digest
 	s.recordSent(stream, message.Sequence, packet.Digest)
 	if header.ChannelSequence > 0 {
 		s.commitOrderedSend(send)
@@ -188,19 +195,26 @@ func (h *handlerSender) PlanSend(send ir.Send, payloadHash ir.Hash) (ir.MessageI
 func (h *handlerSender) CommitPlan() []ir.MessageID { return h.source.commitSends(&h.plan) }
 
 // SendForClient saves the message of send. isResending is ir.ProducerID.IsResending for the client's producer.
+// The result is valid until the next block.
 func (s *Source) SendForClient(
 	client *registry.Client, send *ir.Send, payloadHash ir.Hash, isResending bool,
-) ([]ir.MessageID, *ir.Error) {
+) ir.OperationResult {
 	application, err := s.host.GetApplication(send.Application)
 	if err != nil {
-		return nil, err
+		return ir.OperationResult{Err: err}
 	}
 	if !application.AllowsClientSends() {
-		return nil, ir.Errorf(ir.CodeUnauthorized, "only application %q sends on its streams; use `hopgate call`", send.Application)
+		return ir.OperationResult{
+			Err: ir.Errorf(ir.CodeUnauthorized, "only application %q sends on its streams; use `hopgate call`", send.Application),
+		}
 	}
 	plan := sendPlan{owner: client.Name, isResending: isResending, sends: s.clientSends[:0]}
 	if _, err := s.planSend(&plan, client.Name, send, payloadHash); err != nil {
-		return nil, err
+		return ir.OperationResult{Err: err}
 	}
-	return s.commitSends(&plan), nil
+	result := ir.OperationResult{Sent: s.commitSends(&plan)}
+	if !s.block.HasRulesV1() {
+		result.Digests = append(s.sentDigests.Allocate(1)[:0], plan.sends[0].digest)
+	}
+	return result
 }

@@ -25,7 +25,7 @@ func (s *Source) getDeferredQueue(stream *outStream) statemachine.Queue {
 func (s *Source) ReceiveAcknowledgement(packet *ir.Packet, header *ir.Header) (refusal *ir.Error) {
 	defer s.block.Work.SetClass(s.block.Work.SetClass(block.WorkSettlement))
 	id := ir.Stream{Source: s.block.LedgerID, Destination: header.ID.Source, Application: header.ID.Application}
-	stream := s.outStreams[id]
+	stream := s.outStreams.Get(id)
 	if stream == nil || !stream.IsSettling() && !s.block.Work.IsSpent() {
 		var isComplete bool
 		if isComplete, refusal = s.applyAcknowledgement(stream, packet); isComplete {

@@ -6,8 +6,10 @@ package source
 import (
 	"slices"
 
+	"github.com/fallowmere/hopgate/internal/arena"
 	"github.com/fallowmere/hopgate/internal/gateway/apphost"
 	"github.com/fallowmere/hopgate/internal/gateway/block"
+	"github.com/fallowmere/hopgate/internal/gateway/collections"
 	"github.com/fallowmere/hopgate/internal/gateway/links"
 	"github.com/fallowmere/hopgate/internal/gateway/quota"
 	"github.com/fallowmere/hopgate/internal/gateway/restore"
@@ -57,10 +59,13 @@ type Source struct {
 	retry     *retry.Scheduler
 	groupsV3  *routegroup.Scheduler
 	// outStreams indexes state.
-	outStreams map[ir.Stream]*outStream
+	outStreams collections.StreamIndex[outStream]
 
 	// clientSends is the memory of the plan of a client's send.
 	clientSends [1]plannedSend
+	// sentIDs and sentDigests are the memory of the results of the current block's sends.
+	sentIDs     arena.Arena[ir.MessageID]
+	sentDigests arena.Arena[ir.Hash]
 	bottlenecks bottleneckCache
 }
 
@@ -72,7 +77,7 @@ func Open(
 ) *Source {
 	s := &Source{
 		block: context, restore: tracker, links: table, host: host, state: state, shares: shares,
-		retry: retry.NewScheduler(context, &state.Retry), groupsV3: groupsV3, outStreams: map[ir.Stream]*outStream{},
+		retry: retry.NewScheduler(context, &state.Retry), groupsV3: groupsV3,
 	}
 	if s.scheduler = (schedulerV3{s}); state.HasRetryState {
 		s.scheduler = retryScheduler{s}
@@ -86,6 +91,8 @@ func Open(
 
 // StartBlock precedes a block's transactions.
 func (s *Source) StartBlock() {
+	s.sentIDs.Reset()
+	s.sentDigests.Reset()
 	if !s.state.HasRetryState && s.block.HasRulesV4() && !s.block.HasRulesV1() {
 		s.migrateGroups()
 	}

@@ -37,22 +37,23 @@ func (s *Source) attachOutStream(stream *outStream) {
 	s.groupsV3.AddStream(&stream.GroupedStream)
 	s.retry.AddStream(&stream.Retry, stream.Stream, &stream.SavedStream)
 	stream.Digests.Attach(s.block.Store, stream.Stream)
-	s.outStreams[stream.Stream] = stream
+	s.outStreams.Add(stream.Stream, stream)
 }
 
 func (s *Source) openOutStream(id ir.Stream) *outStream {
-	if s.outStreams[id] == nil {
-		stream := &outStream{GroupedStream: routegroup.GroupedStream{SavedStream: backlog.NewSavedStream(id)}}
+	stream := s.outStreams.Get(id)
+	if stream == nil {
+		stream = &outStream{GroupedStream: routegroup.GroupedStream{SavedStream: backlog.NewSavedStream(id)}}
 		s.state.OutStreams = append(s.state.OutStreams, stream)
 		s.attachOutStream(stream)
 		s.skipTo(stream, s.block.Ledger.Incarnation.GetOffset()+1)
 	}
-	return s.outStreams[id]
+	return stream
 }
 
 // findOutStream returns the stream of a message that this ledger saved.
 func (s *Source) findOutStream(id ir.MessageID) (*outStream, *ir.Error) {
-	stream := s.outStreams[id.Stream]
+	stream := s.outStreams.Get(id.Stream)
 	if stream == nil || id.Sequence == 0 || id.Sequence >= stream.GetNextSequence() ||
 		stream.Settled.FindUnknown(id.Sequence) != nil {
 		return nil, ir.Errorf(ir.CodeUnknownMessage, "%s has saved no message %s", s.block.Ledger.Name,

@@ -22,7 +22,7 @@ func (s *Source) SkipLostMessages(offset uint64) {
 // GetStreamEnd returns the sequence of the next message of application to destination.
 func (s *Source) GetStreamEnd(destination ir.LedgerID, application string) uint64 {
 	id := ir.Stream{Source: s.block.LedgerID, Destination: destination, Application: application}
-	if stream := s.outStreams[id]; stream != nil {
+	if stream := s.outStreams.Get(id); stream != nil {
 		return stream.GetNextSequence()
 	}
 	return s.block.Ledger.Incarnation.GetOffset() + 1
