@@ -134,6 +134,9 @@ func ReadClaimedSender(encoded []byte) string {
 	return ""
 }
 
+// sendsPerAllocation bounds the memory that a false number of operations takes.
+const sendsPerAllocation = 64
+
 func readClientTransaction(reader *wire.Reader, kind transactionKind) *ClientTransaction {
 	t := &ClientTransaction{Ledger: ReadLedgerID(reader), Sender: ReadName(reader)}
 	copy(t.Producer[:], reader.Fixed(len(t.Producer)))
@@ -150,8 +153,12 @@ func readClientTransaction(reader *wire.Reader, kind transactionKind) *ClientTra
 	}
 	start := reader.Offset()
 	t.Operations = make([]Operation, reader.Bounded(uint64(min(MaxOperations, reader.Remaining()))))
-	for index := range t.Operations {
-		t.Operations[index] = readOperation(reader)
+	var sends []Send
+	for index := 0; index < len(t.Operations) && reader.Err() == nil; index++ {
+		if len(sends) == 0 {
+			sends = make([]Send, min(len(t.Operations)-index, sendsPerAllocation))
+		}
+		t.Operations[index], sends = readOperation(reader, &sends[0]), sends[1:]
 		if GetSendKey(t.Operations[index]) != nil && !t.IsScoped {
 			reader.Fail("operation %d has an idempotency key, which needs a scoped transaction", index)
 		}

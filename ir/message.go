@@ -2,22 +2,12 @@ package ir
 
 import (
 	"cmp"
-	"unicode/utf8"
 
 	"github.com/fallowmere/hopgate/internal/wire"
 )
 
 // MaxHeaderSize bounds an encoded message header.
 const MaxHeaderSize = 8 << 10
-
-// ReadName reads a UTF-8 string of at most MaxNameSize bytes.
-func ReadName(reader *wire.Reader) string {
-	name := reader.String(MaxNameSize)
-	if !utf8.ValidString(name) {
-		reader.Fail("name %q is not UTF-8", name)
-	}
-	return name
-}
 
 // Stream is the unit within which sequences are dense.
 type Stream struct {

@@ -180,8 +180,8 @@ func ReadLedgers(reader *wire.Reader) (ledgers []LedgerID) {
 	return ledgers
 }
 
-func readSend(reader *wire.Reader) *Send {
-	return &Send{
+func readSend(reader *wire.Reader, send *Send) *Send {
+	*send = Send{
 		Destination: ReadLedgerID(reader),
 		Application: ReadName(reader),
 		Channel:     ReadName(reader),
@@ -191,17 +191,18 @@ func readSend(reader *wire.Reader) *Send {
 		Via:         ReadLedgers(reader),
 		Payload:     reader.Blob(),
 	}
+	return send
 }
 
-func readOperation(reader *wire.Reader) Operation {
+// readOperation uses the memory of send if the operation is one.
+func readOperation(reader *wire.Reader, send *Send) Operation {
 	switch readEnum(reader, operationKeyedSend) {
 	case operationSend:
-		return readSend(reader)
+		return readSend(reader, send)
 	case operationKeyedSend:
 		key := readSendKey(reader)
 		readEnum(reader, operationSend)
-		send := readSend(reader)
-		send.Key = key
+		readSend(reader, send).Key = key
 		return send
 	case operationCall:
 		return &Call{Application: ReadName(reader), Input: reader.Blob()}

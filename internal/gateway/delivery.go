@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"github.com/fallowmere/hopgate/internal/gateway/prepare"
-	"github.com/fallowmere/hopgate/internal/gateway/quota"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -15,7 +14,7 @@ func (g *Gateway) applyDelivery(delivery *ir.Delivery, prepared *prepare.Transac
 	if err := prepared.Arrival.BodyErr; err != nil {
 		g.block.LogRefusal(prepare.DescribeRefusal(delivery, err))
 	}
-	transitOwner := quota.LedgerOwnerPrefix + g.block.Registry.GetProfile(delivery.Link).From.Name
+	transitOwner := g.links.GetTransitOwner(delivery.Link)
 	decisionCount := len(g.destination.ListDecisions())
 	for index, packet := range prepared.Arrival.Packets {
 		checked := &prepared.Packets[index]

@@ -3,11 +3,15 @@ package links
 import (
 	"github.com/fallowmere/hopgate/event"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
+	"github.com/fallowmere/hopgate/internal/gateway/quota"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol"
 	"github.com/fallowmere/hopgate/registry"
 )
+
+// typicalLinkKeySize bounds the keys of the standard protocols, with their prefix.
+const typicalLinkKeySize = 64
 
 // inboundLink is the receiver's side of a link.
 type inboundLink struct {
@@ -22,6 +26,9 @@ type inboundLink struct {
 	arrivals statemachine.Queue
 	// protocolState is the last result of reuseLinkState.
 	protocolState *protocol.Link
+	// transitOwner is the result of GetTransitOwner for sender.
+	sender       *registry.Ledger
+	transitOwner string
 }
 
 func (l *inboundLink) getCursor() uint64 { return l.arrivals.Next() - 1 + l.SkippedCount }
@@ -32,6 +39,15 @@ func (t *Table) GetCursor(link ir.LinkID) uint64 {
 		return inbound.getCursor()
 	}
 	return t.getLinkOffset(link)
+}
+
+// GetTransitOwner returns who is charged for the transit packets of a link that has accepted a delivery.
+func (t *Table) GetTransitOwner(id ir.LinkID) string {
+	link, sender := t.inbound[id], t.block.Registry.GetProfile(id).From
+	if link.sender != sender {
+		link.sender, link.transitOwner = sender, quota.LedgerOwnerPrefix+sender.Name
+	}
+	return link.transitOwner
 }
 
 // GetInboundProfile returns the profile of a link into ledger that is not removed.
@@ -64,9 +80,10 @@ func CheckSequence(delivery *ir.Delivery, cursor uint64) *ir.Error {
 
 // NewLinkState returns the final state of a known link into this ledger, for the current block.
 func (t *Table) NewLinkState(link ir.LinkID) *protocol.Link {
+	prefix := persist.AppendOrdered(append(make([]byte, 0, typicalLinkKeySize), persist.PrefixLinkState), uint64(link))
 	return &protocol.Link{
 		Network: t.block.Network, Profile: t.block.Registry.GetProfile(link), Now: t.block.Time, ClockSteps: t.block.ClockSteps,
-		Store:  persist.PrefixedStore{Store: t.block.Store, Prefix: persist.AppendOrdered([]byte{persist.PrefixLinkState}, uint64(link))},
+		Store:  persist.PrefixedStore{Store: t.block.Store, Prefix: prefix},
 		Report: func(err *ir.Error) { t.block.LogRefusal(ir.Refusal{Err: *err, Link: link, Count: 1}) },
 		LogClaim: func(checkpoint ir.Checkpoint) {
 			t.block.Emit(&event.Event{Kind: event.Claimed, Claim: event.NewClaim(link, checkpoint)})

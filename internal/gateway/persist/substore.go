@@ -11,18 +11,19 @@ import (
 
 // PrefixedStore is the part of a store whose keys have a prefix.
 type PrefixedStore struct {
-	Store  protocol.Store
+	Store protocol.Store
+	// Prefix has the key of each Get, Set and Delete in its spare capacity, if that is sufficient.
 	Prefix []byte
 }
 
 // Get implements protocol.Store.
-func (s PrefixedStore) Get(key []byte) []byte { return s.Store.Get(slices.Concat(s.Prefix, key)) }
+func (s PrefixedStore) Get(key []byte) []byte { return s.Store.Get(append(s.Prefix, key...)) }
 
 // Set implements protocol.Store.
-func (s PrefixedStore) Set(key, value []byte) { s.Store.Set(slices.Concat(s.Prefix, key), value) }
+func (s PrefixedStore) Set(key, value []byte) { s.Store.Set(append(s.Prefix, key...), value) }
 
 // Delete implements protocol.Store.
-func (s PrefixedStore) Delete(key []byte) { s.Store.Delete(slices.Concat(s.Prefix, key)) }
+func (s PrefixedStore) Delete(key []byte) { s.Store.Delete(append(s.Prefix, key...)) }
 
 // getLimit treats a nil end as the end of the prefix.
 func (s PrefixedStore) getLimit(end []byte) []byte {
