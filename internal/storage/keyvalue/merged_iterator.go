@@ -21,7 +21,7 @@ type mergedIterator struct {
 func (m *mergedIterator) seek(start []byte) {
 	m.stored.First()
 	for layer := range m.overlays {
-		m.keys[layer] = m.overlays[layer].keys.Iter()
+		m.keys[layer] = m.overlays[layer].sortKeys().Iter()
 		m.isValid[layer] = m.keys[layer].Seek(string(start))
 	}
 }

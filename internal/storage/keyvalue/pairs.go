@@ -146,6 +146,7 @@ func (p *Pairs) collectPairs() {
 
 // BeginCommit freezes the writes so far.
 func (p *Pairs) BeginCommit() {
+	p.dirtyPairs.sortKeys()
 	p.frozenPairs, p.dirtyPairs, p.dirtyBytes = p.dirtyPairs, newOverlay(), 0
 }
 

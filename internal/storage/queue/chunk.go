@@ -34,17 +34,18 @@ type chunk struct {
 	// ends holds the end of each record in the concatenation of the records.
 	ends offsetList
 	// data is that concatenation, or in a delta chunk that of the deltas. It is nil until it is read from extent.
-	data   []byte
-	extent extent
-	// checksum covers the stored bytes.
-	checksum uint32
-	// compressedSize is the length of the stored bytes, or 0 if they equal data.
-	compressedSize uint32
+	data []byte
 	// deltaEnds holds the end of each delta in data.
 	deltaEnds offsetList
 	// copies, in a chunk in memory that is not a delta chunk, locates parts of data from copiesFirstEntry on.
 	copies           []delta.Copy
 	copiesFirstEntry uint64
+
+	extent extent
+	// checksum covers the stored bytes.
+	checksum uint32
+	// compressedSize is the length of the stored bytes, or 0 if they equal data.
+	compressedSize uint32
 	// isFrozen is set on a chunk in memory once a commit includes it.
 	isFrozen bool
 }

@@ -14,14 +14,17 @@ func (q *fileQueue) AppendDerived(record []byte, derivation statemachine.Derivat
 		return q.Append(record)
 	}
 	// Only in a cold queue do most records reach the disk.
-	s.copies = s.window.FindCopies(s.copies[:0], record, derivation.Sources, isCold(q.name))
+	s.copies = s.window.FindCopies(s.copies[:0], record, derivation.Sources, q.isCold)
 	if !derivation.IsReadSoon {
 		s.deltaBuffer, q.deltaNext = delta.Append(s.deltaBuffer[:0], record, s.copies, 0), q.next+1
 		return q.appendPart(s.deltaBuffer, len(record), firstEntry)
 	}
 	// Most such records are released before a commit, so the commit encodes the others.
 	index := q.Append(record)
-	last := q.tail[len(q.tail)-1]
+	last := &q.open
+	if last.copies == nil && len(s.copies) > 0 {
+		last.copies = make([]delta.Copy, 0, cap(last.ends))
+	}
 	for _, found := range s.copies {
 		found.Target += int32(len(last.data) - len(record))
 		last.copies, last.copiesFirstEntry = append(last.copies, found), cmp.Or(last.copiesFirstEntry, firstEntry)

@@ -43,7 +43,7 @@ func getKind(queueName string) string {
 // getGroup returns the name of the queues whose records are expected to be released at about the
 // same age as those of q. It is empty for a short-lived queue.
 func (q *fileQueue) getGroup() string {
-	if !isCold(q.name) && !q.lifetime.isLong {
+	if !q.isCold && !q.lifetime.isLong {
 		return ""
 	}
 	return getKind(q.name)

@@ -34,11 +34,16 @@ func decodeQueueBounds(value []byte) (queueBounds, error) {
 type fileQueue struct {
 	queueBounds
 	store *Store
-	// open is the last chunk of tail, unless that is frozen. The fields up to isDirty share a cache line.
-	open *chunk
-	// recentChunkSize is the length of the newest chunk, which predicts that of the next.
-	recentChunkSize int
-	isDirty         bool
+	// deltaNext follows the last record that was appended as a delta.
+	deltaNext uint64
+	// copiesUntil suspends deltas until the records below it are released.
+	copiesUntil uint64
+	// recentSize and recentCount are the bytes and the records of the newest chunk, which predict those of the next.
+	recentSize, recentCount uint32
+	isDirty, isCold         bool
+	// open is the last chunk of tail, unless it has no record. The fields up to here are all that an append uses, so
+	// it follows no pointer to another cache line before it writes.
+	open chunk
 
 	name string
 	// frozen holds the bounds at the last BeginCommit.
@@ -55,10 +60,6 @@ type fileQueue struct {
 	// recentFirst is the lowest index that the queue's last commit may have written.
 	recentFirst uint64
 	lifetime    lifetimeProbe
-	// deltaNext follows the last record that was appended as a delta.
-	deltaNext uint64
-	// copiesUntil suspends deltas until the records below it are released.
-	copiesUntil uint64
 	// replacedBefore is the index below which finished commits have replaced the deltas.
 	replacedBefore uint64
 }
@@ -84,11 +85,12 @@ func (q *fileQueue) Append(record []byte) uint64 {
 func (q *fileQueue) appendPart(part []byte, recordSize int, firstEntry uint64) uint64 {
 	q.markDirty()
 	limit := q.store.chunkBytes
-	last := q.open
-	if last == nil || last.isDelta() != (firstEntry > 0) || len(last.data)+len(part) > limit ||
+	last := &q.open
+	if last.ends == nil || last.isDelta() != (firstEntry > 0) || len(last.data)+len(part) > limit ||
 		int(q.nextByte-last.precedingBytes)+recordSize > maxDeltaExpansion*limit {
-		last = &chunk{first: q.next, precedingBytes: q.nextByte, firstEntry: firstEntry}
-		q.tail, q.open = append(q.tail, last), last
+		q.closeChunk()
+		last.first, last.precedingBytes, last.firstEntry = q.next, q.nextByte, firstEntry
+		last.ends, q.tail = make(offsetList, 0, q.recentCount), append(q.tail, last)
 	} else {
 		q.store.dirtyBytes -= last.getMemorySize()
 	}
@@ -96,7 +98,7 @@ func (q *fileQueue) appendPart(part []byte, recordSize int, firstEntry uint64) u
 	case last.data == nil && size > limit/2:
 		last.data = bytes.Clone(part)
 	case size > cap(last.data):
-		capacity := min(max(size, 2*cap(last.data), q.recentChunkSize), limit)
+		capacity := min(max(size, 2*cap(last.data), int(q.recentSize)), limit)
 		last.data = append(append(make([]byte, 0, capacity), last.data...), part...)
 	default:
 		last.data = append(last.data, part...)
@@ -105,11 +107,18 @@ func (q *fileQueue) appendPart(part []byte, recordSize int, firstEntry uint64) u
 	if last.isDelta() {
 		last.deltaEnds = append(last.deltaEnds, uint32(len(last.data)))
 	}
-	q.recentChunkSize = len(last.data)
+	q.recentSize, q.recentCount = uint32(len(last.data)), uint32(len(last.ends))
 	q.store.dirtyBytes += last.getMemorySize()
 	q.next++
 	q.nextByte += uint64(recordSize)
 	return q.next - 1
+}
+
+// closeChunk moves the open chunk, if there is one, to its own memory.
+func (q *fileQueue) closeChunk() {
+	if q.open.ends != nil {
+		q.tail[len(q.tail)-1], q.open = new(q.open), chunk{}
+	}
 }
 
 func (q *fileQueue) Read(index uint64) []byte {
@@ -152,6 +161,9 @@ func (q *fileQueue) Locate(index uint64) statemachine.RecordRange {
 
 // findLoadedChunk returns the chunk that holds a retained record if its data is in memory, else nil.
 func (q *fileQueue) findLoadedChunk(index uint64) *chunk {
+	if q.open.ends != nil && q.open.first <= index && !q.open.isDelta() {
+		return &q.open
+	}
 	q.collectPrefetched()
 	if found := q.prefetched.findChunk(index); found != nil {
 		return found
@@ -204,8 +216,8 @@ func (q *fileQueue) dropTail(before uint64) {
 		if !q.tail[0].isFrozen {
 			q.store.dirtyBytes -= q.tail[0].getMemorySize()
 		}
-		if q.tail[0] == q.open {
-			q.open = nil
+		if q.tail[0] == &q.open {
+			q.open = chunk{}
 		}
 		q.tail[0], q.tail = nil, q.tail[1:]
 	}
@@ -223,6 +235,7 @@ type queueChange struct {
 }
 
 func (q *fileQueue) freeze() queueChange {
+	q.closeChunk()
 	for _, c := range q.tail {
 		c.isFrozen = true
 		q.makeResident(c)
@@ -236,6 +249,6 @@ func (q *fileQueue) freeze() queueChange {
 		group:    q.getGroup(),
 	}
 	q.recentFirst = q.frozen.next
-	q.frozen, q.isDirty, q.open = q.queueBounds, false, nil
+	q.frozen, q.isDirty = q.queueBounds, false
 	return change
 }

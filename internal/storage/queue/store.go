@@ -121,7 +121,7 @@ func (s *Store) getQueue(name string) *fileQueue {
 		bounds, err = decodeQueueBounds(value)
 		storage.RaiseFault(err)
 	}
-	queue := &fileQueue{store: s, name: name, queueBounds: bounds, frozen: bounds, recentFirst: bounds.next}
+	queue := &fileQueue{store: s, name: name, isCold: isCold(name), queueBounds: bounds, frozen: bounds, recentFirst: bounds.next}
 	s.queues[name] = queue
 	return queue
 }
