@@ -6,6 +6,8 @@ import (
 	"crypto/sha256"
 	"hash"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/fallowmere/hopgate/event"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/gateway/quota"
@@ -51,7 +53,8 @@ type Context struct {
 	Work WorkMeter
 	// Batch has the block's signature checks. It is nil between blocks, like Effects.
 	Batch *verifier.Batch
-	// Effects hashes the responses and the applications' writes.
+	// Effects hashes the responses and the applications' writes. It only detects replicas that diverge by accident, and
+	// those compare 8 bytes. From rules version 4 on it is therefore XXH64, which is several times faster than SHA-256.
 	Effects hash.Hash
 	// IsIncarnationEnded is set, for the rest of the block, by a revision that restores this ledger.
 	IsIncarnationEnded bool
@@ -59,6 +62,7 @@ type Context struct {
 	Record   []byte
 	Appender persist.PayloadAppender
 
+	checksum xxhash.Digest
 	// events holds the block's header and eventCount events.
 	events     []byte
 	eventCount int
@@ -81,7 +85,12 @@ func (c *Context) SetRegistry(current *registry.Registry) {
 // Start begins the block at Height and Time, whose events get eventIndex in the event log.
 func (c *Context) Start(batch *verifier.Batch, eventIndex uint64) {
 	c.Work = WorkMeter{class: WorkExecution, isUnlimited: c.HasRulesV1()}
-	c.Batch, c.Effects = batch, sha256.New()
+	if c.Batch = batch; c.HasRulesV4() {
+		c.checksum.Reset()
+		c.Effects = &c.checksum
+	} else {
+		c.Effects = sha256.New()
+	}
 	c.events, c.eventCount = event.AppendBlockHeader(c.events[:0], eventIndex, c.Height, c.Time), 0
 }
 
