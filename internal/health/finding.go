@@ -77,6 +77,7 @@ const (
 	CauseStateDiverged       Cause = "state_diverged"
 	CauseRecovering          Cause = "recovering"
 	CauseApplyLag            Cause = "apply_lag"
+	CauseSaturated           Cause = "saturated"
 	CauseNoLeader            Cause = "no_leader"
 	CauseWitnessMissing      Cause = "witness_missing"
 	CauseRolledBack          Cause = "rolled_back"

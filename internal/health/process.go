@@ -72,6 +72,8 @@ func (s processSymptom) describe(names []string) *Problem {
 		problem.setRemedy("synchronize the wrong one of the two clocks; no restart is needed")
 	case CauseApplyLag:
 		problem.setRemedy("give its host more CPU or a faster disk, or lower the load")
+	case CauseSaturated:
+		problem.setRemedy("give its host more or faster cores, stop other work there, or lower the load")
 	case CauseDiskEmpty, CauseDiskOld, CauseDiskCorrupt, CauseRecovering:
 		if !s.isPast {
 			problem.setRemedy("run %s, which returns once it has recovered from the other replicas", "up "+arguments)
@@ -236,7 +238,7 @@ func (d *diagnosis) listSymptoms(name string, canProbe bool) (symptoms []process
 		detail := "has a wall clock " + formatOffset(offset) + " this machine's"
 		symptoms = append(symptoms, processSymptom{cause: CauseClockOffset, detail: detail})
 	}
-	return slices.Concat(symptoms, d.listFileSymptoms(name, &observed), d.listRulesSymptoms(&observed))
+	return slices.Concat(symptoms, d.listFileSymptoms(name, &observed), d.listRulesSymptoms(&observed), listLoadSymptoms(&observed.Report))
 }
 
 func newLagSymptom(replica *client.ReplicaStatus) processSymptom {
