@@ -71,7 +71,7 @@ func (p *proposer) advanceBlockTimer() {
 	if p.openEntry.getDeadline(never, 0) <= r.env.Elapsed() {
 		p.replicateBlocks()
 	}
-	entryDeadline := p.openEntry.getDeadline(p.plan.closeAt, r.config.EntrySpan)
+	entryDeadline := p.openEntry.getDeadline(p.plan.closeAt, p.getEntrySpan())
 	r.setDeadline(&p.timer, min(entryDeadline, p.getEmptyBlockDeadline(), cmp.Or(p.reportsDueAt, never)), nil)
 }
 

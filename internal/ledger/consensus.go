@@ -342,6 +342,7 @@ func (r *Replica) startLogWrite() {
 		c.isWriting = false
 		r.balancer.lastWriteDuration, r.balancer.lastWriteAt = r.env.Elapsed()-c.writeStartedAt, r.env.Elapsed()
 		r.recordWrittenState(state)
+		r.election.probe.handleWriteEnd(r)
 		c.writtenIndex = r.getLastIssuedIndex()
 		r.election.stalledTickCount = 0
 		if log.trimTail(c.writtenIndex, maxTailBytes); r.leader != r.self {

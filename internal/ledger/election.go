@@ -56,6 +56,7 @@ type election struct {
 	// voteTransitEnd is the monotonic time until which this replica's written vote counts as pending.
 	voteTransitEnd time.Duration
 
+	probe  diskProbe
 	growth logGrowth
 	// hasShortTimeout is set while campaignAt and leaseEnd are those of a steady log.
 	hasShortTimeout bool
@@ -97,6 +98,9 @@ func (r *Replica) handleElectionTimer() {
 	if now-e.timer.at > heartbeatInterval {
 		// This process stalled, so the leader's messages may be waiting in its queue.
 		r.scheduleCampaign(heartbeatInterval)
+		return
+	}
+	if e.probe.startWrite(r) {
 		return
 	}
 	e.campaignCount++

@@ -7,9 +7,10 @@ import "time"
 // The leader and its followers see the same appends, so they need no frame to agree on it.
 const (
 	// The log is steady once it has grown by Config.BusyLogRate for minSteadyDuration, with no gap above maxSteadyGap.
-	// The gap allows for entries of four blocks, which a finality delay of up to about 480 ms gives.
 	minSteadyDuration = 10 * time.Second
 	maxSteadyGap      = 330 * time.Millisecond
+	// A busy leader plans its appends at most maxBusyGap apart.
+	maxBusyGap = maxSteadyGap - 20*time.Millisecond
 	// Each rateWindow must have that rate, because a burst, which may stall the leader, can give it to the mean.
 	rateWindow = 2 * time.Second
 	// A timer that is maxSteadyLateness late shows that the machine is short of CPU, and counts as a gap.
@@ -27,21 +28,36 @@ const (
 	lateHandoverInterval = 30 * time.Second
 )
 
-// logGrowth measures the appends since the last gap or the last window below the busy rate.
+// logGrowth measures the appends.
 type logGrowth struct {
+	// startedAt is the end of the last gap, or of the last window below the busy rate.
 	startedAt, lastAt, windowStartedAt time.Duration
 	windowByteCount                    int
+	// isBusy is set if the last window had the busy rate.
+	isBusy bool
 }
 
 func (g *logGrowth) recordAppend(byteCount, busyRate int, now time.Duration) {
-	window := now - g.windowStartedAt
-	switch isWindowComplete := window >= rateWindow; {
-	case now-g.lastAt > maxSteadyGap, isWindowComplete && float64(g.windowByteCount) < float64(busyRate)*window.Seconds():
-		*g = logGrowth{startedAt: now, windowStartedAt: now}
-	case isWindowComplete:
+	if window := now - g.windowStartedAt; window >= rateWindow {
+		if g.isBusy = float64(g.windowByteCount) >= float64(busyRate)*window.Seconds(); !g.isBusy {
+			g.startedAt = now
+		}
 		g.windowStartedAt, g.windowByteCount = now, 0
 	}
+	if now-g.lastAt > maxSteadyGap {
+		g.startedAt = now
+	}
 	g.lastAt, g.windowByteCount = now, g.windowByteCount+byteCount
+}
+
+// getEntrySpan returns the span of the next entry. That of a busy log is short whatever the finality delay, so that the
+// log can be steady, and a failover loses few blocks. Such an entry is still large enough to share its fixed costs.
+func (p *proposer) getEntrySpan() time.Duration {
+	span := p.replica.config.EntrySpan
+	if p.replica.election.growth.isBusy {
+		return min(span, maxBusyGap-p.scheduler.GetInterval())
+	}
+	return span
 }
 
 func (r *Replica) isLogSteady() bool {
@@ -55,7 +71,7 @@ func (r *Replica) recordLeaderContact() {
 	if r.leader != nil && r.isLogSteady() {
 		timeout, lease = shortElectionTimeout+r.getCampaignStagger(), shortLeaderLease
 	}
-	e.campaignAt, e.leaseEnd, e.campaignCount = now+timeout, now+lease, 0
+	e.campaignAt, e.leaseEnd, e.campaignCount, e.probe = now+timeout, now+lease, 0, diskProbe{}
 	if e.campaignAt < e.timer.at {
 		r.scheduleCampaign(timeout)
 	}
@@ -68,7 +84,7 @@ func (r *Replica) recordTimerLateness(lateness time.Duration) {
 	if lateness < maxSteadyLateness {
 		return
 	}
-	if e.growth = (logGrowth{}); e.hasShortTimeout {
+	if e.growth.startedAt = r.env.Elapsed(); e.hasShortTimeout {
 		e.campaignAt, e.leaseEnd = e.campaignAt+e.timeout-shortElectionTimeout, e.leaseEnd+leaderLease-shortLeaderLease
 		e.hasShortTimeout = false
 	}

@@ -25,11 +25,14 @@ func TestBusyLedgerAndItsAgentsReplaceAHungLeaderInHalfASecond(t *testing.T) {
 	runSeeds(t, 8, func(t *testing.T, seed uint64) {
 		g := newTestGroup(t, seed, 4+int(seed%4), func(config *Config) {
 			useLowBusyRate(config)
-			config.FinalityDelay = 400 + ir.Duration(seed%3)*25
+			config.FinalityDelay = []ir.Duration{400, 425, 450, 2000, 5000}[seed%5]
 		})
 		agent, oldLeader := g.startAgent(), g.waitForLeader()
 		g.subscribe(agent)
 		defer g.startBusyLoad()()
+		if g.config.FinalityDelay > ir.Second { // The entries become short after one window at the busy rate.
+			g.world.RunFor(4 * time.Second)
+		}
 		g.world.RunFor(12*time.Second + time.Duration(seed)*37*time.Millisecond)
 		hasNewLeader, isCutOff := false, seed%2 == 0
 		agent.WatchLeader(func() { hasNewLeader = true })

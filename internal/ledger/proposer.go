@@ -139,7 +139,7 @@ func (p *proposer) closeBlock(now time.Duration, isInterim bool) {
 	if !p.openEntry.acceptsBlock(&closed) {
 		p.replicateBlocks()
 	}
-	p.openEntry.addBlock(&closed, r.clock.corrections, now, r.config.EntrySpan)
+	p.openEntry.addBlock(&closed, r.clock.corrections, now, p.getEntrySpan())
 	p.proposals = append(p.proposals, proposal{
 		finalAt: toClockValue(closed.Time.Add(r.config.FinalityDelay)), uncommittedBytes: closed.size, waiters: waiters,
 	})

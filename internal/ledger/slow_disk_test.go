@@ -192,21 +192,33 @@ func TestMajorityWithSlowDisksElectsALeader(t *testing.T) {
 	})
 }
 
-// crashLeaderBeforeStalledFollower stalls the disk of the follower that campaigns first, and kills the leader.
-func crashLeaderBeforeStalledFollower(t *testing.T, seed uint64, size int) (g *testGroup, stalled *testReplica) {
+// crashLeaderBeforeFollower kills the leader, and returns the follower that campaigns first.
+func crashLeaderBeforeFollower(t *testing.T, seed uint64, size int) (g *testGroup, first *testReplica) {
 	g = newWitnessedGroup(t, seed, size)
 	g.waitForService()
 	g.world.RunFor(5 * time.Second)
 	leader := g.findLeader()
-	stalled = g.replicas[(leader.self.index+1)%len(g.replicas)]
-	delayLogWrites(time.Minute, stalled)
 	g.world.Crash(leader.name)
-	return g, stalled
+	return g, g.replicas[(leader.self.index+1)%len(g.replicas)]
+}
+
+func TestFollowerWithAStalledDiskLosesTheElection(t *testing.T) {
+	runSeeds(t, 12, func(t *testing.T, seed uint64) {
+		g, stalled := crashLeaderBeforeFollower(t, seed, 5+int(seed%3))
+		delayLogWrites(time.Minute, stalled)
+		g.waitUntil("serving leader", 100*time.Millisecond, func() bool { return g.findLeader() != nil && g.findLeader().isLeading() })
+		if g.commitNext(); g.findLeader() == stalled {
+			t.Fatalf("%s leads", stalled.name)
+		}
+	})
 }
 
 func TestLeaderWithAnUnwrittenVoteHandsOverEarly(t *testing.T) {
 	runSeeds(t, 12, func(t *testing.T, seed uint64) {
-		g, stalled := crashLeaderBeforeStalledFollower(t, seed, 5+int(seed%3))
+		g, stalled := crashLeaderBeforeFollower(t, seed, 5+int(seed%3))
+		electionCount := stalled.counters.Elections
+		g.waitUntil("campaign", 100*time.Millisecond, func() bool { return stalled.counters.Elections > electionCount })
+		delayLogWrites(time.Minute, stalled)
 		g.waitUntil("serving leader", 700*time.Millisecond, func() bool {
 			successor := g.findLeader()
 			return successor != nil && successor != stalled && successor.isLeading()
