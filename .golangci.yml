@@ -54,7 +54,7 @@ linters:
           deny:
             - { pkg: github.com/fallowmere/hopgate, desc: row 2 imports only rows 1 and 2 }
         row3:
-          files: ["!$test", "**/apps/**", "**/internal/{gateway,inspect,linkquery,linkstate,outcomelog,routing}/**", "!**/internal/gateway/gatewaytest/*.go"]
+          files: ["!$test", "**/apps/**", "**/internal/{gateway,inspect,linkquery,linkstate,outcomelog,pacing,routing}/**", "!**/internal/gateway/gatewaytest/*.go"]
           list-mode: lax
           allow:
             - github.com/fallowmere/hopgate/app$
@@ -69,6 +69,7 @@ linters:
             - github.com/fallowmere/hopgate/internal/linkquery
             - github.com/fallowmere/hopgate/internal/linkstate
             - github.com/fallowmere/hopgate/internal/outcomelog
+            - github.com/fallowmere/hopgate/internal/pacing
             - github.com/fallowmere/hopgate/internal/routing
             - github.com/fallowmere/hopgate/internal/share
             - github.com/fallowmere/hopgate/internal/shorthash
@@ -151,6 +152,7 @@ linters:
             - github.com/fallowmere/hopgate/internal/gateway$
             - github.com/fallowmere/hopgate/internal/inspect
             - github.com/fallowmere/hopgate/internal/outcomelog
+            - github.com/fallowmere/hopgate/internal/pacing
             - github.com/fallowmere/hopgate/internal/jsontree
             - github.com/fallowmere/hopgate/internal/keys
             - github.com/fallowmere/hopgate/internal/ledger
@@ -198,7 +200,7 @@ linters:
             - { pkg: github.com/fallowmere/hopgate/protocol/protocoltest, desc: only tests import row 8 }
             - { pkg: github.com/fallowmere/hopgate/test/, desc: only tests import row 8 }
         pure:
-          files: ["!$test", "**/{app,event,ir,merkle,registry,signature}/*.go", "**/internal/{actor,arena,balance,jsontree,share,shorthash,stage,statemachine,wire}/*.go", "**/{proofjson,verifier}/*.go", "**/protocol/**", "**/apps/**", "**/internal/{gateway,inspect,linkquery,linkstate,outcomelog,routing}/**", "!**/internal/gateway/gatewaytest/*.go", "**/client/internal/ordering/*.go", "!**/internal/actor/*.go"]
+          files: ["!$test", "**/{app,event,ir,merkle,registry,signature}/*.go", "**/internal/{actor,arena,balance,jsontree,share,shorthash,stage,statemachine,wire}/*.go", "**/{proofjson,verifier}/*.go", "**/protocol/**", "**/apps/**", "**/internal/{gateway,inspect,linkquery,linkstate,outcomelog,pacing,routing}/**", "!**/internal/gateway/gatewaytest/*.go", "**/client/internal/ordering/*.go", "!**/internal/actor/*.go"]
           list-mode: lax
           deny:
             - { pkg: net, desc: rows 1 to 3 do no I/O }
@@ -226,7 +228,7 @@ linters:
       - linters: [forbidigo]
         path: _test\.go$
       - linters: [forbidigo]
-        path-except: ^(app|apps|client/internal/ordering|event|ir|merkle|proofjson|protocol|registry|signature|verifier|internal/(agent|agents|balance|gateway|inspect|jsontree|ledger|linkquery|linkstate|outcomelog|relayer|routing|share|stage|statemachine|wire))/
+        path-except: ^(app|apps|client/internal/ordering|event|ir|merkle|proofjson|protocol|registry|signature|verifier|internal/(agent|agents|balance|gateway|inspect|jsontree|ledger|linkquery|linkstate|outcomelog|pacing|relayer|routing|share|stage|statemachine|wire))/
 formatters:
   enable: [gofmt]
 issues:

@@ -9,8 +9,9 @@ import (
 // Version is the first byte of an encoded Block.
 const Version = 1
 
-// pinnedFlag is the bit of an encoded attempt kind that holds Event.IsPinned. Older decoders refuse a new field.
-const pinnedFlag = 0x80
+// attemptFlag is the bit of an encoded attempt kind that holds Event.IsPinned or, in Attempted, Event.WasWithheld.
+// Older decoders refuse a new field.
+const attemptFlag = 0x80
 
 // Kind is what happened.
 type Kind uint8
@@ -19,7 +20,7 @@ type Kind uint8
 const (
 	// Saved: the source saved a message and made its first attempt. It has Attempt, Message and IsPinned.
 	Saved Kind = 1 + iota
-	// Attempted: the source made a later attempt. It has Attempt.
+	// Attempted: the source made a later attempt. It has Attempt and WasWithheld.
 	Attempted
 	// Forwarded: an intermediate ledger put an attempt on its next link. It has Attempt, HopCount and Previous.
 	Forwarded
@@ -91,6 +92,8 @@ type Event struct {
 	Message Message
 	// IsPinned is set if the sender chose Attempt.Path. Only rules version 3 records that.
 	IsPinned bool
+	// WasWithheld is set if the source had not put the message's first attempt on a link, so that this one is no retry.
+	WasWithheld bool
 	// HopCount is the number of receipts that the packet has, this ledger's included.
 	HopCount uint8
 	// Previous is the fingerprint of the chain's last hash as the packet arrived. In a genuine
@@ -123,8 +126,8 @@ func (e *Event) Append(buffer []byte) []byte {
 		return append(buffer, byte(e.Verdict))
 	}
 	kind := byte(e.Attempt.Kind)
-	if e.IsPinned {
-		kind |= pinnedFlag
+	if e.IsPinned || e.WasWithheld {
+		kind |= attemptFlag
 	}
 	buffer = e.Attempt.Path.Append(append(wire.AppendUint(buffer, e.Attempt.Number), kind))
 	buffer = append(buffer, e.Attempt.Chain[:]...)
@@ -177,7 +180,9 @@ func readEvent(reader *wire.Reader) Event {
 		Path:   ir.ReadPath(reader),
 		Chain:  readFingerprint(reader),
 	}
-	e.IsPinned, e.Attempt.Kind = e.Attempt.Kind&pinnedFlag != 0, e.Attempt.Kind&^pinnedFlag
+	hasFlag := e.Attempt.Kind&attemptFlag != 0
+	e.IsPinned, e.WasWithheld = hasFlag && e.Kind != Attempted, hasFlag && e.Kind == Attempted
+	e.Attempt.Kind &^= attemptFlag
 	if e.Kind == Forwarded || e.Kind == Decided {
 		e.HopCount, e.Previous = reader.Byte(), readFingerprint(reader)
 	}

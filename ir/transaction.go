@@ -8,7 +8,7 @@ import (
 
 // Transaction is a *ClientTransaction, *Delivery, *CursorTransaction, *ProtocolTransaction,
 // *RevisionTransaction, *RefusalReport, *SkipTransaction, *CheckpointTransaction, *StreamEndsTransaction,
-// *LostDeliveryReport, *EvidenceDismissal, *FenceTransaction or *LinkReport.
+// *LostDeliveryReport, *EvidenceDismissal, *FenceTransaction, *LinkReport or *LoadReport.
 type Transaction interface {
 	// Encode returns the canonical encoding, which starts with Version and the transaction's kind.
 	Encode() []byte
@@ -32,6 +32,7 @@ const (
 	transactionScopedClient
 	transactionFence
 	transactionLinkReport
+	transactionLoadReport
 )
 
 func startTransaction(kind transactionKind, capacity int) []byte {
@@ -50,7 +51,7 @@ func (f DeliveryFormat) DecodeTransaction(encoded []byte) (transaction Transacti
 	}
 	reader := wire.NewReader(encoded)
 	reader.Version(Version)
-	switch kind := readEnum(reader, transactionLinkReport); kind {
+	switch kind := readEnum(reader, transactionLoadReport); kind {
 	case transactionClient, transactionKeyedClient, transactionScopedClient:
 		transaction = readClientTransaction(reader, kind)
 	case transactionDelivery:
@@ -75,6 +76,8 @@ func (f DeliveryFormat) DecodeTransaction(encoded []byte) (transaction Transacti
 		transaction = readEvidenceDismissal(reader)
 	case transactionLinkReport:
 		transaction = ReadLinkReport(reader)
+	case transactionLoadReport:
+		transaction = ReadLoadReport(reader)
 	case transactionSkip:
 		transaction = &SkipTransaction{
 			Start:       OutboxStart{Link: ReadLinkID(reader), Sequence: reader.Uint()},

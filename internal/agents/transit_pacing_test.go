@@ -6,7 +6,6 @@ import (
 
 	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/apps/inbox"
-	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/internal/virtualnet"
 	"github.com/fallowmere/hopgate/ir"
@@ -43,12 +42,14 @@ func TestTransitBacklogSpeedsUpWhileTheHubKeepsUp(t *testing.T) {
 	newTransitBacklog(t, 90*time.Second).waitForExecution(35 * time.Second)
 }
 
-func TestKnownIssueNewMessageExpiresBehindATransitBacklog(t *testing.T) {
+func TestNewMessagePassesTheBacklogOfAnOutage(t *testing.T) {
 	t.Parallel()
 	f := newTransitBacklog(t, time.Minute)
-	f.sendWithTimeout(15 * ir.Second)
+	f.sendWithTimeout(10 * ir.Second)
 	f.waitUntil(time.Minute, "every message settles", func() bool {
 		return f.getOverview(source).Totals.Settled == f.savedCount
 	})
-	knownissue.Expect(t, f.getOverview(destination).Totals.Failed > 0, "a new message expires on an idle network")
+	if count := f.getOverview(destination).Totals.Failed; count > 0 {
+		t.Errorf("%d messages have failed, expected 0", count)
+	}
 }

@@ -194,7 +194,9 @@ func (a *Auditor) recordEvent(ledger ir.LedgerID, time ir.Time, e *event.Event) 
 	case event.Saved:
 		a.recordSaved(m, time, e)
 	case event.Attempted:
-		a.report.Retries++
+		if !e.WasWithheld {
+			a.report.Retries++
+		}
 		a.recordStep(m, ledger, time, e)
 	case event.Forwarded:
 		a.recordStep(m, ledger, time, e)

@@ -368,15 +368,32 @@ func TestOnlyMessagesThatASlowLinkWouldLetExpireAreResent(t *testing.T) {
 	expectAtMost(t, "the count of the others", uint64(countDecided(other)), 1) // a probe
 }
 
-func TestSlowAlternatePathGetsResendsAtTheBaseRate(t *testing.T) {
-	for fault, isComplete := range map[ir.LinkFault]bool{0: true, ir.LinkSlow: false} {
-		t.Run(fault.String(), func(t *testing.T) {
+func TestRateOfResendsFollowsTheLoadOfTheNewPath(t *testing.T) {
+	const count = 12_000
+	for name, test := range map[string]struct {
+		applyLoad          func(f *fixture)
+		minCount, maxCount uint64
+	}{
+		"low":              {func(*fixture) {}, count, count + 10},
+		"reported as slow": {func(f *fixture) { f.reportLink("alpha", "bypass", ir.LinkSlow, 0) }, count, count + 10},
+		"busy": {func(f *fixture) {
+			f.ReportLoad(ir.LoadReport{BusyLedgers: []ir.LedgerID{f.GetLedger("bypass").ID}})
+		}, 8000, 11_500},
+		"queued": {func(f *fixture) {
+			f.ReportLoad(ir.LoadReport{QueuedLinks: []ir.LinkID{f.GetLink("bypass", "gamma").ID}})
+		}, 2000, 6500},
+	} {
+		t.Run(name, func(t *testing.T) {
 			f := newTwinHubFixture(t)
 			f.hub.IsDown = true
-			f.reportLink("alpha", "bypass", fault, 0)
-			f.alpha.Send(4000, newSend(gamma))
-			f.Run(gatewaytest.ReportDelay + 2*ir.Second)
-			expectEqual(t, "whether all messages are resent", f.countRetries() >= 4000, isComplete)
+			for range count / 4000 {
+				f.alpha.Send(4000, newSend(gamma))
+			}
+			f.RunUntil(gatewaytest.ReportDelay, "the first resend", func() bool { return f.countRetries() > 0 })
+			test.applyLoad(f)
+			if f.Run(3 * ir.Second); f.countRetries() < test.minCount || f.countRetries() > test.maxCount {
+				t.Fatalf("%d messages are resent, expected %d to %d", f.countRetries(), test.minCount, test.maxCount)
+			}
 		})
 	}
 }

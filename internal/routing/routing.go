@@ -39,6 +39,15 @@ func GetFloor(current *registry.Registry, path ir.Path) (floor ir.Duration) {
 	return floor
 }
 
+// SumFinalityDelays returns the floor of path without its challenge windows.
+func SumFinalityDelays(current *registry.Registry, path ir.Path) ir.Duration {
+	sum := GetFloor(current, path)
+	for _, link := range path.Links() {
+		sum -= current.GetProfile(link).Link.ChallengeWindow
+	}
+	return sum
+}
+
 func getHopDelay(profile *registry.Profile) ir.Duration {
 	return profile.Link.ChallengeWindow + profile.To.FinalityDelay
 }

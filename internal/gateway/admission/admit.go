@@ -140,8 +140,8 @@ func (c *Controller) Admit(encoded []byte, now ir.Time) statemachine.Admission {
 			}
 		case *ir.LostDeliveryReport, *ir.EvidenceDismissal:
 			err = ir.Errorf(ir.CodeUnauthorized, "only a leader reports or dismisses a lost delivery")
-		case *ir.LinkReport:
-			err = ir.Errorf(ir.CodeUnauthorized, "only a leader logs the report of a link")
+		case *ir.LinkReport, *ir.LoadReport:
+			err = ir.Errorf(ir.CodeUnauthorized, "only a leader logs the report of a link or of the load")
 		case *ir.RefusalReport:
 			err = ir.Errorf(ir.CodeUnauthorized, "only a leader makes refusal reports")
 		}

@@ -61,6 +61,15 @@ func (s *SavedStream) cancelAfterFailure(message *Message) {
 
 // RepeatMessage makes a later attempt of message, unless its owner's share of the first outbox is full.
 func (s *SavedStream) RepeatMessage(owner string, message *Message, attempt inspect.AttemptStatus) *ir.Error {
+	return s.makeLaterAttempt(owner, message, attempt, false)
+}
+
+// SendWithheldMessage is RepeatMessage for a message whose first attempt was withheld. It counts no retry.
+func (s *SavedStream) SendWithheldMessage(owner string, message *Message, attempt inspect.AttemptStatus) *ir.Error {
+	return s.makeLaterAttempt(owner, message, attempt, true)
+}
+
+func (s *SavedStream) makeLaterAttempt(owner string, message *Message, attempt inspect.AttemptStatus, wasWithheld bool) *ir.Error {
 	s.cancelAfterFailure(message)
 	attempt.Kind = s.GetAttemptKind(message.Sequence, attempt.Path)
 	size := links.GetPacketSize(message.Header, message.Payload)
@@ -70,11 +79,13 @@ func (s *SavedStream) RepeatMessage(owner string, message *Message, attempt insp
 	s.block.Work.AddWork(block.MessageWork + int(size))
 	packet := s.NewPacket(message, sha256.Sum256(message.Payload), attempt)
 	s.links.EnqueueOwnedPacket(packet, owner)
-	s.block.Totals.Retried++
+	if !wasWithheld {
+		s.block.Totals.Retried++
+	}
 	s.block.Emit(&event.Event{
 		Kind:    event.Attempted,
 		ID:      ir.MessageID{Stream: s.Stream, Sequence: message.Sequence},
-		Attempt: block.DescribeAttempt(packet),
+		Attempt: block.DescribeAttempt(packet), WasWithheld: wasWithheld,
 	})
 	return nil
 }

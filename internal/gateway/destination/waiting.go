@@ -158,10 +158,23 @@ func (d *Destination) receiveUndecided(stream *inStream, packet *ir.Packet, head
 		since = cmp.Or(d.removeWaiting(stream, stored), since)
 	}
 	reason, err := d.tryDecision(stream, packet, header)
+	if reason == waitPredecessor && d.block.HasRulesV4() && d.resumeReady(stream) {
+		reason, err = d.tryDecision(stream, packet, header)
+	}
 	if reason == 0 {
 		return err
 	}
 	return d.storeWaiting(stream, packet, header, reason, since)
+}
+
+// resumeReady examines the ready messages of stream before the end of the block, and reports whether there was one.
+// The resend that fills a gap precedes the successors of the stored messages, which a full quota would drop.
+func (d *Destination) resumeReady(stream *inStream) (hasResumed bool) {
+	defer d.block.Work.SetClass(d.block.Work.SetClass(block.WorkWaiting))
+	for ; !stream.Waiting.Ready.IsEmpty() && !d.block.Work.IsSpent(); hasResumed = true {
+		d.resumeWaiting(stream, stream.Waiting.Ready.Minimum())
+	}
+	return hasResumed
 }
 
 // checkStoredPacket checks a waiting message's chain again, because a key may have been revoked since.

@@ -9,7 +9,12 @@ import (
 const ReportDelay ir.Duration = 2500
 
 // Report puts report into the next block of every running ledger, as their leaders do.
-func (n *Network) Report(report ir.LinkReport) {
+func (n *Network) Report(report ir.LinkReport) { n.includeInAll(&report) }
+
+// ReportLoad is Report for the load of the network.
+func (n *Network) ReportLoad(report ir.LoadReport) { n.includeInAll(&report) }
+
+func (n *Network) includeInAll(report ir.Transaction) {
 	for _, ledger := range n.Ledgers {
 		if !ledger.IsDown {
 			ledger.Include(report.Encode(), nil)

@@ -18,13 +18,9 @@ type Answer struct {
 	Number uint64
 }
 
-// recordArrival notes that answer names message, which is in f. It reports whether that is the answer to the
-// message's last attempt.
-func (stream *Stream) recordArrival(f *flight, message *backlog.Message, answer Answer) bool {
-	if f.Attempt.Path != answer.Path || f.Attempt.Number > answer.Number {
-		return false
-	}
-	if f.State.isInTransit() {
+// recordArrival notes that answer names message, which is in f.
+func (stream *Stream) recordArrival(f *flight, message *backlog.Message, answer Answer) {
+	if f.State.isInTransit() && f.Attempt.Path == answer.Path && f.Attempt.Number <= answer.Number {
 		sentAt := message.First.Time
 		if !f.isFirst() {
 			sentAt = f.StartedAt
@@ -32,7 +28,6 @@ func (stream *Stream) recordArrival(f *flight, message *backlog.Message, answer 
 		record := stream.openPath(answer.Path)
 		record.AnsweredThrough = max(record.AnsweredThrough, sentAt)
 	}
-	return true
 }
 
 // RecordOutcome precedes the removal of message from group for an outcome in answer.
@@ -41,7 +36,7 @@ func (s *Scheduler) RecordOutcome(stream *Stream, group *Group, message *backlog
 	if f == nil {
 		return
 	}
-	isLastAttempt := stream.recordArrival(f, message, answer)
+	stream.recordArrival(f, message, answer)
 	if f.State == stateStored {
 		group.Parked.ProgressAt = s.block.Time
 	}
@@ -50,10 +45,10 @@ func (s *Scheduler) RecordOutcome(stream *Stream, group *Group, message *backlog
 	}
 	switch {
 	case f.isFirst() || s.state.ResendAt == 0:
-	case isLastAttempt:
-		s.state.Budget.addCredits(group.Owner, resendGain*getResendCost(message))
 	case f.Attempt.Path != answer.Path:
-		s.chargeDuplicate(group.Owner, message)
+		s.recordDuplicate(f.Attempt.Path)
+	case f.Attempt.Number <= answer.Number:
+		s.state.Budget.Earnings.addTokens(group.Owner, resendGain*getResendCost(message))
 	}
 }
 

@@ -1,86 +1,168 @@
 package retry
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/fallowmere/hopgate/internal/gateway/backlog"
+	"github.com/fallowmere/hopgate/internal/gateway/collections"
 	"github.com/fallowmere/hopgate/internal/gateway/quota"
+	"github.com/fallowmere/hopgate/internal/pacing"
+	"github.com/fallowmere/hopgate/internal/routing"
 	"github.com/fallowmere/hopgate/ir"
 )
 
 const (
-	// A resend costs one token, plus one per bytesPerToken. One that settles its message earns resendGain times its
-	// cost, and one that proves to be a duplicate costs as much more. The rate thus rises only while the new path keeps
-	// up, and falls below baseRate if the messages were only delayed (journal/overload.md).
-	bytesPerToken, resendGain = 2048, 3
-	maxCredits                = 32000
-	// networkRerouteRate is the tokens per second that all ledgers together may spend on messages in stateHeld, beyond
-	// baseRate. A path with a challenge window earns credits only after two windows.
-	networkRerouteRate = 12000
+	// A resend costs one token, plus one per bytesPerToken.
+	bytesPerToken = 2048
+	// A resend that settles its message earns resendGain times its cost (journal/overload.md).
+	resendGain, maxBalance = 3, 32000
+	// networkInitialRate is the tokens per second with which the paces of all ledgers start together. All sources of a dead
+	// hub resend at the same time.
+	networkInitialRate, minPacedRate, maxPacedRate = 12000, 32, 1 << 20
+	// paceLifetime is how long a pace without resends keeps its rate.
+	paceLifetime = 5 * ir.Second
 )
 
-// baseRate is the tokens that a ledger may spend on any resends without having earned them.
-// It is low because resending messages that are only delayed adds to the overload that delays them.
+// baseRate is the tokens that a ledger may spend whatever the load, so that no queue and no report of one stops its resends.
 var baseRate = quota.RateLimit{PerSecond: 250, Burst: 1000}
 
 // resendBudget is the tokens for resends.
 type resendBudget struct {
-	// Base divides baseRate, and Reroutes the result of getRerouteRate.
-	Base, Reroutes quota.SharedRate `json:",omitzero"`
-	// Credits has the earned tokens of each owner whose messages wait for a resend.
-	Credits map[string]int64 `json:",omitempty"`
+	// Base divides baseRate.
+	Base quota.SharedRate `json:",omitzero"`
+	// Paces has the links that resends have needed within paceLifetime. PacedAt is when one last paid for a resend.
+	Paces   map[ir.LinkID]*linkPace `json:",omitempty"`
+	PacedAt ir.Time                 `json:",omitempty"`
+	// Credits has the tokens that new ordered messages have brought, which need no pace.
+	Credits balances `json:",omitempty"`
+	// Earnings bounds the paced resends over a path that has lost their messages, and may lose them again.
+	Earnings balances `json:",omitempty"`
+}
+
+// balances has tokens by owner, while that owner's messages wait for a resend.
+type balances map[string]int64
+
+func (b *balances) addTokens(owner string, count int64) {
+	if *b == nil {
+		*b = balances{}
+	}
+	(*b)[owner] = min(max((*b)[owner]+count, 0), maxBalance)
+}
+
+// linkPace is the rate of a ledger's resends over one link, beyond baseRate.
+type linkPace struct {
+	Rate pacing.Rate
+	// Tokens divides Limit, which was computed in the block at Height.
+	Tokens quota.SharedRate `json:",omitzero"`
+	Limit  quota.RateLimit
+	Height uint64
+	// DuplicateAt is when an earlier attempt last made a resend over the link needless. That counts as a queue.
+	DuplicateAt ir.Time `json:",omitempty"`
 }
 
 func getResendCost(m *backlog.Message) int64 { return 1 + int64(len(m.Payload)/bytesPerToken) }
 
-// estimateResendTime returns how long count resends like that of message take if no acknowledgement earns credits.
+// estimateResendTime returns how long count resends like that of message take at baseRate.
 func estimateResendTime(message *backlog.Message, count uint64) ir.Duration {
 	return ir.Second * ir.Duration(int64(count)*getResendCost(message)/baseRate.PerSecond)
 }
 
-func (b *resendBudget) addCredits(owner string, count int64) {
-	if b.Credits == nil {
-		b.Credits = map[string]int64{}
+// ApplyLoadReport replaces what the source knows of the network's load.
+func (s *Scheduler) ApplyLoadReport(report *ir.LoadReport) { s.state.Load = *report }
+
+// GetLoadReport returns the last applied report, which the caller must not modify.
+func (s *Scheduler) GetLoadReport() *ir.LoadReport { return &s.state.Load }
+
+// getLinkLoad returns the reported load of id. Nobody reports a settlement link, so it has that of its receiver's links.
+func (s *Scheduler) getLinkLoad(id ir.LinkID) ir.Load {
+	current, receiver := s.block.Registry, s.block.Registry.GetProfile(id).To.ID
+	if id.IsSettlement() && slices.ContainsFunc(s.state.Load.QueuedLinks, func(queued ir.LinkID) bool {
+		profile := current.GetProfile(queued)
+		return profile != nil && profile.To.ID == receiver
+	}) {
+		return ir.LoadQueued
 	}
-	b.Credits[owner] = min(max(b.Credits[owner]+count, 0), maxCredits)
+	return s.state.Load.GetLoad(id, receiver)
 }
 
-// getRerouteRate returns this ledger's part of networkRerouteRate. All sources of a dead hub resend at the same time.
-func (s *Scheduler) getRerouteRate() quota.RateLimit {
-	rate := max(networkRerouteRate/int64(len(s.block.Registry.Records().Ledgers)), 1)
-	return quota.RateLimit{PerSecond: rate, Burst: rate}
+func (s *Scheduler) hasQueue(path ir.Path) bool {
+	return slices.ContainsFunc(path.Links(), func(id ir.LinkID) bool { return s.getLinkLoad(id) == ir.LoadQueued })
 }
 
-// hasTokens reports whether owner may resend a message of f.
-func (s *Scheduler) hasTokens(owner string, f *flight) bool {
-	budget, now := &s.state.Budget, s.block.Time
-	return budget.Credits[owner] > 0 || budget.Base.HasTokens(owner, now, baseRate) ||
-		f.HasRerouteRate && budget.Reroutes.HasTokens(owner, now, s.getRerouteRate())
+// openPace returns the current pace of the link of path at index.
+func (s *Scheduler) openPace(path ir.Path, index int) *linkPace {
+	id, now := path[index], s.block.Time
+	pace := collections.OpenEntry(&s.state.Budget.Paces, id)
+	if pace.Height == s.block.Height && pace.Rate.PerSecond > 0 {
+		return pace
+	}
+	load := s.getLinkLoad(id)
+	if pace.DuplicateAt >= pace.Rate.AdjustedAt && pace.DuplicateAt != 0 {
+		load = ir.LoadQueued
+	}
+	rate := pace.Rate.Adjust(load, now, pacing.Limits{
+		Initial: max(networkInitialRate/int64(len(s.block.Registry.Records().Ledgers)), minPacedRate),
+		Min:     minPacedRate, Max: maxPacedRate,
+		// A load behind a challenge window shows too late for any feedback.
+		FeedbackDelay: routing.SumFinalityDelays(s.block.Registry, ir.NewPath(path[:index+1]...)) + pacing.SignalDelay,
+	})
+	burstTime := pacing.AdjustmentInterval + s.block.Ledger.BlockInterval
+	pace.Limit, pace.Height = quota.RateLimit{PerSecond: rate, Burst: rate * int64(burstTime) / int64(ir.Second)}, s.block.Height
+	return pace
 }
 
-// takeTokens charges owner for the resend of message, which is in f.
-func (s *Scheduler) takeTokens(owner string, f *flight, message *backlog.Message) {
+// dropIdlePaces makes the next backlog start at the initial rate.
+func (s *Scheduler) dropIdlePaces() {
+	// A ledger without transactions reads its timers a finality delay late.
+	lifetime := paceLifetime + s.block.Ledger.FinalityDelay + s.block.Ledger.BlockInterval
+	maps.DeleteFunc(s.state.Budget.Paces, func(_ ir.LinkID, pace *linkPace) bool {
+		return s.block.Time.Sub(pace.Rate.AdjustedAt) > lifetime
+	})
+}
+
+// needsEarnings reports whether path has lost the messages of f.
+func needsEarnings(f *flight, path ir.Path) bool {
+	return f.State == stateQueued && f.Attempt.Path == path
+}
+
+func (s *Scheduler) hasPacedTokens(owner string, f *flight, path ir.Path) bool {
+	hasTokens := !needsEarnings(f, path) || s.state.Budget.Earnings[owner] > 0
+	for index := range path.Len() { // Every link's rate follows its load, whichever is the limit.
+		pace := s.openPace(path, index)
+		hasTokens = hasTokens && pace.Tokens.HasTokens(owner, s.block.Time, pace.Limit)
+	}
+	return hasTokens
+}
+
+// hasTokens reports whether owner may resend a message of f over path.
+func (s *Scheduler) hasTokens(owner string, f *flight, path ir.Path) bool {
+	budget := &s.state.Budget
+	return s.hasPacedTokens(owner, f, path) || budget.Credits[owner] > 0 || budget.Base.HasTokens(owner, s.block.Time, baseRate)
+}
+
+// takeTokens charges owner for the resend of message, which is in f, over path.
+func (s *Scheduler) takeTokens(owner string, f *flight, path ir.Path, message *backlog.Message) {
 	switch budget, now, cost := &s.state.Budget, s.block.Time, getResendCost(message); {
-	case f.HasRerouteRate && budget.Reroutes.HasTokens(owner, now, s.getRerouteRate()):
-		budget.Reroutes.TakeTokens(owner, cost, now, s.getRerouteRate())
+	case s.hasPacedTokens(owner, f, path):
+		for _, id := range path.Links() {
+			pace := budget.Paces[id]
+			pace.Tokens.TakeTokens(owner, cost, now, pace.Limit)
+			pace.Rate.UsedCount += cost
+		}
+		if budget.PacedAt = now; needsEarnings(f, path) {
+			budget.Earnings.addTokens(owner, -cost)
+		}
 	case budget.Base.HasTokens(owner, now, baseRate):
 		budget.Base.TakeTokens(owner, cost, now, baseRate)
 	default:
-		budget.addCredits(owner, -cost)
+		budget.Credits.addTokens(owner, -cost)
 	}
 }
 
-// chargeDuplicate charges owner for a resend of message that an earlier attempt has made needless. Each rate's debt
-// is at most maxDuplicateDebt of its tokens.
-func (s *Scheduler) chargeDuplicate(owner string, message *backlog.Message) {
-	budget, now, cost := &s.state.Budget, s.block.Time, resendGain*getResendCost(message)
-	budget.addCredits(owner, -cost)
-	charge := func(rate *quota.SharedRate, limit quota.RateLimit) {
-		if rate.HasTokensAbove(-limit.PerSecond*int64(maxDuplicateDebt/ir.Second), owner, now, limit) {
-			rate.TakeTokens(owner, cost, now, limit)
-		}
+// recordDuplicate follows a resend over path that an earlier attempt has made needless.
+func (s *Scheduler) recordDuplicate(path ir.Path) {
+	if pace := s.state.Budget.Paces[path[0]]; pace != nil {
+		pace.DuplicateAt = s.block.Time
 	}
-	charge(&budget.Base, baseRate)
-	charge(&budget.Reroutes, s.getRerouteRate())
 }
-
-// maxDuplicateDebt is the longest time for which duplicates stop the resends.
-const maxDuplicateDebt = 2 * ir.Second

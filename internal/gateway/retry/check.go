@@ -68,7 +68,8 @@ func (s *Scheduler) getTimeout(group *Group, path ir.Path, sentAt ir.Time) ir.Du
 	if group.Expiry.MinTimeout < 4*timeout {
 		timeout -= 2 * s.sumBlockIntervals(path)
 	}
-	return timeout + min(s.getOutageDelay(path, sentAt)+2*s.summarizeLinks(path).delay, group.Expiry.MinTimeout/4)
+	reportedDelay := min(2*s.summarizeLinks(path).delay, maxDelayedSilence)
+	return timeout + min(s.getOutageDelay(path, sentAt)+reportedDelay, group.Expiry.MinTimeout/4)
 }
 
 // checkTimeout handles the overdue messages of f, which is in transit. It returns when it next has work.
@@ -150,7 +151,7 @@ func (s *Scheduler) selectResendRoute(stream *Stream, group *Group) (wake ir.Tim
 	route, wake := group.Route, ir.Never
 	oldest, count := uint64(0), uint64(0)
 	for _, f := range group.Flights {
-		if f.State == stateHeld || f.State == stateOverdue || f.State == stateQueued {
+		if f.State == stateHeld || f.State == stateOverdue || f.State.isQueued() {
 			oldest, count = min(cmp.Or(oldest, f.Sequences.Minimum()), f.Sequences.Minimum()), count+f.Sequences.GetCardinality()
 		}
 	}
@@ -165,24 +166,23 @@ func (s *Scheduler) selectResendRoute(stream *Stream, group *Group) (wake ir.Tim
 	if group.NoPath != nil || current == conditionDown {
 		route = routing.Route{}
 	}
+	hasChanged := route != group.ResendRoute
+	group.ResendRoute = route
 	for _, f := range group.Flights {
-		if route != group.ResendRoute {
+		if hasChanged {
 			f.Next = 0
 		}
 		f.HasPassedStop = f.State == stateOverdue && s.summarizeLinks(f.Attempt.Path).stoppedAt != 0 &&
 			s.GetRoundTrip(f.Attempt.Path) > maxWindowRoundTrip
-		f.HasRerouteRate = f.State == stateHeld && current == conditionWorking
-		f.HasBetterRoute = (f.State == stateHeld || f.State == stateOverdue) && current < s.getCondition(stream, f.Attempt.Path)
-		if record := stream.findPath(route.Path); f.HasBetterRoute && f.State == stateOverdue && current != conditionWorking &&
-			s.hasRecentAnswer(record) {
-			// The route answers late, so the cause may be common to both paths, and the silent one no slower.
-			lag := min(record.AnsweredAt.Sub(record.AnsweredThrough), group.Expiry.MinTimeout/8)
-			if at := stream.getSentTime(f, f.Sequences.Minimum()).Add(2 * lag); at > s.block.Time {
-				f.HasBetterRoute, wake = false, min(wake, at)
+		isBetter := (f.State == stateHeld || f.State == stateOverdue) && current < s.getCondition(stream, f.Attempt.Path)
+		if isBetter && s.mayBeDelayed(stream, f, route.Path) {
+			if end := s.getDelayedWaitEnd(stream, group, f); end > s.block.Time {
+				isBetter, wake = false, min(wake, end, s.block.Time.Add(loadPollInterval))
 			}
 		}
+		f.HasBetterRoute = isBetter
 	}
-	if group.ResendRoute = route; slices.ContainsFunc(group.Flights, group.needsResend) {
+	if slices.ContainsFunc(group.Flights, group.needsResend) {
 		s.state.ResendAt = s.block.Time
 	}
 	return wake
@@ -190,6 +190,6 @@ func (s *Scheduler) selectResendRoute(stream *Stream, group *Group) (wake ir.Tim
 
 // needsResend reports whether f, a flight of the group, has messages that wait only for the budget of resends.
 func (group *Group) needsResend(f *flight) bool {
-	return (f.State == stateQueued || f.HasBetterRoute) && group.ResendRoute.Path.Len() > 0 &&
+	return (f.State.isQueued() || f.HasBetterRoute) && group.ResendRoute.Path.Len() > 0 &&
 		!f.Sequences.IsEmpty() && f.Sequences.Maximum() >= f.Next
 }

@@ -36,7 +36,7 @@ links:
 
 const blockInterval ir.Duration = 250
 
-var stateNames = []string{"sent", "held", "overdue", "queued", "stored", "dropped"}
+var stateNames = []string{"sent", "held", "overdue", "queued", "withheld", "stored", "dropped"}
 
 // fixture is a Scheduler with one stream, whose Messages it implements in memory.
 type fixture struct {
@@ -93,6 +93,10 @@ func (f *fixture) RepeatMessage(_ string, message *backlog.Message, attempt insp
 	}
 	*attempts, f.repeatedSequences = append(*attempts, attempt), append(f.repeatedSequences, message.Sequence)
 	return nil
+}
+
+func (f *fixture) SendWithheldMessage(owner string, message *backlog.Message, attempt inspect.AttemptStatus) *ir.Error {
+	return f.RepeatMessage(owner, message, attempt)
 }
 
 func (f *fixture) MakeRequestedAttempt(owner string, sequence uint64, path ir.Path) (inspect.AttemptStatus, *ir.Error) {
@@ -176,6 +180,23 @@ func (f *fixture) reportFault(fault ir.LinkFault, heldSince ir.Time, hubNames ..
 	for _, name := range hubNames {
 		f.ApplyLinkReport(&ir.LinkReport{Link: f.getPath(name)[1], Reporter: 2, Fault: fault, HeldSince: heldSince})
 	}
+}
+
+// runRelapse reports a short stop of hub, and then one of duration.
+func (f *fixture) runRelapse(duration ir.Duration) {
+	for _, fault := range []ir.LinkFault{ir.LinkStalled, 0, ir.LinkStalled} {
+		f.reportFault(fault, 0, "hub")
+	}
+	f.runBlocks(duration)
+}
+
+// reportQueues reports a queue only on the links from each of hubNames to the destination.
+func (f *fixture) reportQueues(hubNames ...string) {
+	var report ir.LoadReport
+	for _, name := range hubNames {
+		report.QueuedLinks = append(report.QueuedLinks, f.getPath(name)[1])
+	}
+	f.ApplyLoadReport(&report)
 }
 
 func getAnswer(attempt inspect.AttemptStatus) Answer {

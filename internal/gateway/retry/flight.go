@@ -24,6 +24,8 @@ const (
 	stateOverdue
 	// stateQueued means that the message has no attempt that can still arrive in time. It is resent over any usable path.
 	stateQueued
+	// stateWithheld means that the first attempt was not put on its link. The message is sent like one in stateQueued.
+	stateWithheld
 	// stateStored means that the destination holds the message, which waits for a predecessor, its application or a budget.
 	stateStored
 	// stateDropped means that the destination had no quota left to store the message.
@@ -32,6 +34,9 @@ const (
 
 // isInTransit reports whether the state has a timeout.
 func (s flightState) isInTransit() bool { return s <= stateOverdue }
+
+// isQueued reports whether the message needs an attempt over any usable path.
+func (s flightState) isQueued() bool { return s == stateQueued || s == stateWithheld }
 
 // isParked reports whether the message has arrived, and is resent only in the rounds of checkParked.
 func (s flightState) isParked() bool { return s >= stateStored }
@@ -47,10 +52,9 @@ type flight struct {
 	StartedAt ir.Time `json:",omitempty"`
 	IsOpen    bool    `json:",omitempty"`
 	Sequences seqset.Set
-	// HasBetterRoute is set in stateHeld and stateOverdue if ResendRoute has a better condition than the flight's path.
+	// HasBetterRoute is set in stateHeld and stateOverdue if ResendRoute has a better condition than the flight's path,
+	// and the flight does not wait for evidence that it is more than delayed.
 	HasBetterRoute bool `json:",omitempty"`
-	// HasRerouteRate is set in stateHeld while ResendRoute works. A path that falls behind thus slows the resend.
-	HasRerouteRate bool `json:",omitempty"`
 	// HasPassedStop is set in stateOverdue if a reported stop explains the timeout on a path with a long round trip. The
 	// messages have probably arrived, and a whole window of acknowledgements is held. No successor waits for their resends,
 	// which go last until detourLead before their deadline requires them.

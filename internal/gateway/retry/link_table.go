@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// maxReportedDelay bounds what a report of a slow link adds to a timeout, because the report may be false.
+	// maxReportedDelay bounds the delay of a slow link, because the report may be false.
 	maxReportedDelay = ir.Minute
 	// heldSinceMargin covers the overhead of an attempt's hops before a stopped link.
 	heldSinceMargin = ir.Second
@@ -24,6 +24,8 @@ type linkRecord struct {
 	Reports [2]ir.LinkReport `json:",omitzero"`
 	// StoppedAt and ResumedAt are the start and the end of the last reported stop. ResumedAt is 0 until its end.
 	StoppedAt, ResumedAt ir.Time `json:",omitempty"`
+	// IsRelapse is set if that stop followed another fault within relapseTime.
+	IsRelapse bool `json:",omitempty"`
 	// RecoveredAt is when the last fault of any kind was withdrawn.
 	RecoveredAt ir.Time `json:",omitempty"`
 	// FailureCount counts the paths with the link that have timed out since its last timely acknowledgement. A source
@@ -81,6 +83,7 @@ func (s *Scheduler) ApplyLinkReport(report *ir.LinkReport) {
 	switch {
 	case !wasStopped && link.isStopped():
 		link.StoppedAt, link.ResumedAt = s.block.Time, 0
+		link.IsRelapse = hadFault || s.block.Time.Sub(link.RecoveredAt) < relapseTime
 	case wasStopped && !link.isStopped():
 		link.ResumedAt = s.block.Time
 	}
@@ -112,7 +115,9 @@ type linkSummary struct {
 	// stoppedAt is the start of the latest stop among the links that are stopped now, or 0.
 	stoppedAt ir.Time
 	// delay is the sum of the slow links' delays.
-	delay        ir.Duration
+	delay ir.Duration
+	// hasBeenLate is set if a link is slow, or is stopped in a relapse.
+	hasBeenLate  bool
 	failureCount int
 }
 
@@ -121,8 +126,9 @@ func (s *Scheduler) summarizeLinks(path ir.Path) (summary linkSummary) {
 		switch {
 		case link.isStopped():
 			summary.condition, summary.stoppedAt = max(summary.condition, ifStopped), max(summary.stoppedAt, link.StoppedAt)
+			summary.hasBeenLate = summary.hasBeenLate || link.IsRelapse
 		case link.hasFault():
-			summary.condition = max(summary.condition, conditionDegraded)
+			summary.condition, summary.hasBeenLate = max(summary.condition, conditionDegraded), true
 			summary.delay += link.getDelay()
 		}
 	}

@@ -80,7 +80,7 @@ func (s *Scheduler) ApplyNotice(stream *Stream, group *Group, message *backlog.M
 // and the gap would move along the channel for good.
 func (s *Scheduler) ParkChannelEnd(stream *Stream, sequence uint64) {
 	if group := stream.FindGroup(sequence); group != nil && !group.IsSettlement && !group.NeedsResolution {
-		if f := group.findFlight(sequence); f.State != stateQueued {
+		if f := group.findFlight(sequence); !f.State.isQueued() {
 			group.moveMessage(f, sequence, stateDropped)
 		}
 	}

@@ -62,10 +62,16 @@ func isWaitingForAnswer(f *flight) bool {
 	return (f.State == stateHeld || f.State == stateOverdue) && !f.HasBetterRoute
 }
 
+// needsEvidence reports whether an answer over path could improve its rank. None ends the report of a slow link.
+func (s *Scheduler) needsEvidence(stream *Stream, path ir.Path) bool {
+	links, record := s.summarizeLinks(path), stream.findPath(path)
+	return links.stoppedAt != 0 || links.failureCount > 0 || record != nil && record.Condition != conditionWorking
+}
+
 // scheduleProbes sets ProbeAt at the end of a check.
 func (s *Scheduler) scheduleProbes(stream *Stream, group *Group) {
-	if group.NoPath == nil && (group.Route != group.Preferred || slices.ContainsFunc(group.Flights, isWaitingForAnswer) ||
-		!s.getCondition(stream, group.Route.Path).isUsable()) {
+	if group.NoPath == nil && (group.Route != group.Preferred && s.needsEvidence(stream, group.Preferred.Path) ||
+		slices.ContainsFunc(group.Flights, isWaitingForAnswer) || !s.getCondition(stream, group.Route.Path).isUsable()) {
 		group.ProbeAt = s.getProbeTime(group)
 	} else {
 		group.ProbeAt, group.Probes.RoundCount = ir.Never, 0

@@ -8,6 +8,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/gateway/backlog"
 	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/collections"
+	"github.com/fallowmere/hopgate/internal/pacing"
 	"github.com/fallowmere/hopgate/internal/routing"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -59,7 +60,10 @@ func (s *Scheduler) resendMessages() {
 			}
 		}
 	}
-	maps.DeleteFunc(s.state.Budget.Credits, func(owner string, _ int64) bool { return candidates[owner] == nil })
+	for _, owned := range []balances{s.state.Budget.Credits, s.state.Budget.Earnings} {
+		maps.DeleteFunc(owned, func(owner string, _ int64) bool { return candidates[owner] == nil })
+	}
+	s.dropIdlePaces()
 	if s.state.FullOutboxes, s.state.ResendAt = nil, 0; len(candidates) == 0 {
 		return
 	}
@@ -67,7 +71,9 @@ func (s *Scheduler) resendMessages() {
 	for index := range owners {
 		s.resendByDeadline(candidates[collections.GetRotated(owners, index, s.block.Height)])
 	}
-	if s.state.ResendAt = s.block.ScheduleAt(s.block.Time + 1); s.block.Work.IsSpent() {
+	// A timer would give a ledger without transactions one block per finality delay, and each would be a burst.
+	isPaced := s.block.Time.Sub(s.state.Budget.PacedAt) < pacing.AdjustmentInterval
+	if s.state.ResendAt = s.block.ScheduleAt(s.block.Time + 1); isPaced || s.block.Work.IsSpent() {
 		s.state.ResendAt = s.block.Time
 	}
 }
@@ -77,7 +83,8 @@ func (s *Scheduler) resendByDeadline(candidates []*resendCandidate) {
 	var queue []*resendCandidate
 	enqueue := func(c *resendCandidate) {
 		next := c.flight.Sequences.List(c.flight.Next, 1)
-		if len(next) == 0 || s.isOutdated(c.group) || c.stream.messages.IsSettling() || !s.hasTokens(c.group.Owner, c.flight) {
+		if len(next) == 0 || s.isOutdated(c.group) || c.stream.messages.IsSettling() ||
+			!s.hasTokens(c.group.Owner, c.flight, c.group.ResendRoute.Path) {
 			return
 		}
 		c.message, c.latestTime = c.stream.messages.LoadMessage(next[0]), ir.Never
@@ -114,8 +121,8 @@ func (s *Scheduler) resendNext(c *resendCandidate) bool {
 		return true
 	}
 	record, roundTrip := c.stream.findPath(route.Path), s.GetRoundTrip(route.Path)
-	if c.flight.State != stateHeld && roundTrip <= maxWindowRoundTrip && c.latestTime.Sub(now) > roundTrip+OverdueSlack &&
-		!s.hasRecentAnswer(record) {
+	if c.flight.State != stateHeld && c.flight.State != stateWithheld && roundTrip <= maxWindowRoundTrip &&
+		c.latestTime.Sub(now) > roundTrip+OverdueSlack && !s.hasRecentAnswer(record) {
 		window := &c.group.Window
 		if window.Path != route.Path || now.Sub(window.StartedAt) > 2*roundTrip {
 			*window = resendWindow{Path: route.Path, StartedAt: now}
@@ -139,7 +146,7 @@ func (s *Scheduler) canArriveInTime(stream *Stream, message *backlog.Message, ro
 func (s *Scheduler) resendInOrder(
 	stream *Stream, group *Group, f *flight, message *backlog.Message, route routing.Route, depth int,
 ) bool {
-	if !s.hasTokens(group.Owner, f) {
+	if !s.hasTokens(group.Owner, f, route.Path) {
 		return false
 	}
 	predecessor := message.DecodeHeader().Extension.Predecessor
@@ -154,7 +161,7 @@ func (s *Scheduler) resendInOrder(
 		}
 		earlier := stream.messages.LoadMessage(next)
 		if !s.resendInOrder(stream, earlierGroup, earlierFlight, earlier, earlierRoute, depth+1) ||
-			s.block.Work.IsSpent() || !s.hasTokens(group.Owner, f) {
+			s.block.Work.IsSpent() || !s.hasTokens(group.Owner, f, route.Path) {
 			return false
 		}
 	}
@@ -194,13 +201,17 @@ func (s *Scheduler) resendMessage(stream *Stream, group *Group, f *flight, messa
 	}
 	attempt := next.Attempt
 	attempt.Height, attempt.Time = s.block.Height, s.block.Time
-	if stream.messages.RepeatMessage(group.Owner, message, attempt) != nil {
+	sendMessage := stream.messages.RepeatMessage
+	if f.State == stateWithheld {
+		sendMessage = stream.messages.SendWithheldMessage
+	}
+	if sendMessage(group.Owner, message, attempt) != nil {
 		if !s.IsOutboxReserved(path[0], group.Owner) {
 			s.state.FullOutboxes = append(s.state.FullOutboxes, outboxShare{Link: path[0], Owner: group.Owner})
 		}
 		return false
 	}
-	s.takeTokens(group.Owner, f, message)
+	s.takeTokens(group.Owner, f, path, message)
 	if next.Attempt = attempt; isNew {
 		s.addSentFlight(group, next)
 	}

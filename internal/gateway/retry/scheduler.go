@@ -1,7 +1,7 @@
 // Package retry decides over which path a source sends each message, and when it makes another attempt. It applies
 // from rules version 4 on (journal/routing-by-link-state.md).
 //
-// Its inputs are events: a saved message, an acknowledgement, a link report, a revision and the block's time. Its
+// Its inputs are events: a saved message, an acknowledgement, a report, a revision and the block's time. Its
 // actions are attempts, which it makes through Messages. It uses no store. It has three kinds of state:
 //
 //   - The ledger's table of links, and each stream's records of its paths, give every path a condition.
@@ -38,6 +38,8 @@ type State struct {
 	// Timers divides timerRate.
 	Timers quota.SharedRate `json:",omitzero"`
 	Budget resendBudget     `json:",omitzero"`
+	// Load is the last report of the network's load.
+	Load ir.LoadReport `json:",omitzero"`
 	// ResendAt is when the resends that wait need a block at the latest, or 0 if none waits.
 	ResendAt ir.Time `json:",omitempty"`
 	// FullOutboxes has the shares of outboxes that a resend waits for.
@@ -49,6 +51,7 @@ type Messages interface {
 	LoadMessage(sequence uint64) *backlog.Message
 	StartAttempt(path ir.Path) inspect.AttemptStatus
 	RepeatMessage(owner string, message *backlog.Message, attempt inspect.AttemptStatus) *ir.Error
+	SendWithheldMessage(owner string, message *backlog.Message, attempt inspect.AttemptStatus) *ir.Error
 	MakeRequestedAttempt(owner string, sequence uint64, path ir.Path) (inspect.AttemptStatus, *ir.Error)
 	IsSettling() bool
 }

@@ -39,6 +39,32 @@ func TestStateOfAMessage(t *testing.T) {
 			f.ApplyLinkReport(&ir.LinkReport{Link: f.getPath("hub")[1], Reporter: 3, Fault: ir.LinkSlow, Delay: 2 * ir.Second})
 			f.runBlocks(3 * ir.Second)
 			f.reportFault(ir.LinkUnreachable, f.block.Time, "hub")
+		}, "held: hub"},
+		"behind a second stop":            {func(f *fixture) { f.runRelapse(maxDelayedSilence - ir.Second) }, "held: hub"},
+		"behind a second stop that lasts": {func(f *fixture) { f.runRelapse(maxDelayedSilence + ir.Second) }, "sent: hub twin"},
+		"behind a stop, with a queue on the other path": {func(f *fixture) {
+			f.reportQueues("twin")
+			f.reportFault(ir.LinkStalled, 0, "hub")
+			f.runBlocks(maxDelayedSilence - ir.Second)
+		}, "held: hub"},
+		"behind a stop, after a queue on the other path": {func(f *fixture) {
+			f.reportQueues("twin")
+			f.reportFault(ir.LinkStalled, 0, "hub")
+			f.runBlocks(ir.Second)
+			f.reportQueues()
+			f.runBlocks(ir.Second)
+		}, "sent: hub twin"},
+		"after its timeout, behind a queue": {func(f *fixture) {
+			f.reportQueues("hub")
+			f.runBlocks(maxDelayedSilence)
+		}, "overdue: hub"},
+		"after a long silence, with queues on every path": {func(f *fixture) {
+			f.reportQueues("hub", "twin", "far")
+			f.runBlocks(roundTrip + maxDelayedSilence)
+		}, "sent: hub twin"},
+		"after a long silence behind a link that is reported as a minute late": {func(f *fixture) {
+			f.ApplyLinkReport(&ir.LinkReport{Link: f.getPath("hub")[1], Reporter: 3, Fault: ir.LinkSlow, Delay: ir.Minute})
+			f.runBlocks(roundTrip + maxDelayedSilence)
 		}, "sent: hub twin"},
 		"behind a stop, before the detour": {func(f *fixture) {
 			f.reportFault(ir.LinkStalled, 0, "hub", "twin")
@@ -187,7 +213,7 @@ func TestSuccessorIsWithheldWhileItsPredecessorWaitsForAResend(t *testing.T) {
 		"sent":    {func(*fixture) {}, "sent: hub"},
 		"stored":  {func(f *fixture) { f.receiveNotice(1, f.getLastAttempt(1), NoticeStored) }, "sent: hub"},
 		"dropped": {func(f *fixture) { f.receiveNotice(1, f.getLastAttempt(1), NoticeDropped) }, "dropped:"},
-		"held":    {func(f *fixture) { f.reportFault(ir.LinkStalled, 0, "hub") }, "queued:"},
+		"held":    {func(f *fixture) { f.reportFault(ir.LinkStalled, 0, "hub") }, "withheld:"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)

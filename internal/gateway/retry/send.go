@@ -10,6 +10,10 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
+// lastingStopFactor times the floor up to a link's receiver is how long a stop must last before messages wait at their
+// source. That costs them a few such floors, which a shorter stop is not worth.
+const lastingStopFactor = 3
+
 // SelectFirstPath returns the path for the first attempt of a message with deadline that joins group.
 func (s *Scheduler) SelectFirstPath(group *Group, deadline ir.Time) ir.Path {
 	if deadline.Sub(s.block.Time) < group.Route.Floor { // An alternate path that is too slow cannot help.
@@ -30,8 +34,17 @@ func (s *Scheduler) IsOutboxReserved(link ir.LinkID, owner string) bool {
 // That attempt is withheld if the predecessor waits for a resend, and the message is then resent after it. It would
 // otherwise be early. The destination stores such a message, at several times the cost of an execution, or drops it,
 // which opens the next gap. Under a steady load, neither state would end.
+//
+// It is also withheld behind a lasting stop. A link is FIFO, so the messages after the outage would wait for a backlog in
+// its outbox. They pass one at the source.
 func (s *Scheduler) AddMessage(stream *Stream, group *Group, message *backlog.Message, deadline ir.Time, predecessor uint64) (isSent bool) {
 	now, state := s.block.Time, s.getFirstState(stream, predecessor)
+	if state == stateWithheld { // The resend must gain on the new messages at any load.
+		s.state.Budget.Credits.addTokens(group.Owner, getResendCost(message))
+		s.withheldWork += 3 * (block.MessageWork + int(message.GetSize()))
+	} else if state == stateSent && s.isBehindLastingStop(stream, message.First.Path, deadline) {
+		state = stateWithheld
+	}
 	group.Unsettled.Add(message.Sequence)
 	group.Expiry.add(s.block.ScheduleAt(deadline+1), deadline.Sub(now))
 	flightCount := len(group.Flights)
@@ -45,15 +58,31 @@ func (s *Scheduler) AddMessage(stream *Stream, group *Group, message *backlog.Me
 	default:
 		group.CheckAt = min(group.CheckAt, s.block.ScheduleAt(now.Add(s.getTimeout(group, message.First.Path, now))))
 	}
-	if group.Route != group.Preferred {
+	if group.Route != group.Preferred && s.needsEvidence(stream, group.Preferred.Path) {
 		group.Probes.RoundCount = 0
 		group.ProbeAt = min(group.ProbeAt, s.getProbeTime(group))
 	}
-	if state == stateQueued { // The resend must gain on the new messages at any load.
-		s.state.Budget.addCredits(group.Owner, getResendCost(message))
-		s.withheldWork += 3 * (block.MessageWork + int(message.GetSize()))
-	}
 	return state == stateSent
+}
+
+// isBehindLastingStop reports whether a new message with deadline waits at the source for a stopped link of path.
+func (s *Scheduler) isBehindLastingStop(stream *Stream, path ir.Path, deadline ir.Time) bool {
+	current, now := s.block.Registry, s.block.Time
+	for index, id := range path.Links() {
+		link := s.state.Links[id]
+		if !link.isStopped() {
+			continue
+		}
+		// After the stop, the message must still reach the link, and the pace must find its rate.
+		lead := routing.GetFloor(current, ir.NewPath(path[:index+1]...)) - current.GetProfile(id).Link.ChallengeWindow
+		// The report may be false until an answer to the attempts that followed it would have arrived.
+		confirmedAt := link.StoppedAt.Add(s.GetRoundTrip(path))
+		if now >= link.StoppedAt.Add(lastingStopFactor*lead) &&
+			(now >= confirmedAt || deadline >= confirmedAt.Add(routing.GetFloor(current, path)+detourLead)) {
+			return s.getCondition(stream, path) == conditionDown
+		}
+	}
+	return false
 }
 
 // getFirstState returns the state of a new message that follows predecessor, which may be 0.
@@ -73,7 +102,7 @@ func (s *Scheduler) getFirstState(stream *Stream, predecessor uint64) flightStat
 	case f.State == stateDropped:
 		return stateDropped
 	case group.needsResend(f) && !f.HasPassedStop && predecessor >= f.Next:
-		return stateQueued
+		return stateWithheld
 	}
 	return stateSent
 }

@@ -29,6 +29,16 @@ func (s *Source) ApplyLinkReport(report *ir.LinkReport) {
 	}
 }
 
+// ApplyLoadReport replaces the load by which resends are paced.
+func (s *Source) ApplyLoadReport(report *ir.LoadReport) {
+	if s.state.HasRetryState {
+		s.retry.ApplyLoadReport(report)
+	}
+}
+
+// GetLoadReport returns the last applied report, which the caller must not modify.
+func (s *Source) GetLoadReport() *ir.LoadReport { return s.retry.GetLoadReport() }
+
 // ListSuspectedLinks returns the links that the source avoids because of its own timeouts.
 func (s *Source) ListSuspectedLinks(now ir.Time) []ir.LinkID { return s.retry.ListSuspectedLinks(now) }
 

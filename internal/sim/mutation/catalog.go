@@ -95,7 +95,7 @@ func listPromiseBugs() []Mutation {
 		newMutation("stored_message_never_resent", sim.CheckSettlement,
 			editGateway("retry/parked.go", "if !group.hasFlight(stateStored, stateDropped) || group.NoPath != nil {", "if true {")),
 		newMutation("withheld_attempt_never_made", sim.CheckSettlement,
-			editGateway("retry/send.go", "return stateQueued", "return stateDropped + 1")),
+			editGateway("retry/send.go", "return stateWithheld", "return stateDropped + 1")),
 		newMutation("unconfirmed_read", sim.CheckStaleRead,
 			Edit{Path: "internal/ledger/read.go",
 				Old: "batch := (*queue)[0]; batch.isConfirmed && r.hasReached(batch.target) {", New: "true {"}),

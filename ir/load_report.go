@@ -1,0 +1,76 @@
+package ir
+
+import (
+	"slices"
+
+	"github.com/fallowmere/hopgate/internal/wire"
+)
+
+// Load says how much more traffic a link or a path can take. A higher value means less.
+type Load uint8
+
+// Values of Load.
+const (
+	// LoadLow means that nothing is known to be near its capacity.
+	LoadLow Load = iota
+	// LoadBusy means that a ledger uses most of its CPU, and has no queue.
+	LoadBusy
+	// LoadQueued means that batches wait for a link or for a ledger.
+	LoadQueued
+)
+
+// LoadReport is what a leader knows of the load of the whole network. Only that leader puts one into a block, where it
+// replaces the previous one. It is a hint without a certificate: it affects the pace of backlogs, and no outcome.
+// Its lists are in ascending order.
+type LoadReport struct {
+	// QueuedLinks has the links whose batches are late, or whose receiver is.
+	QueuedLinks []LinkID `json:",omitempty"`
+	// BusyLedgers has the ledgers that use most of their CPU.
+	BusyLedgers []LedgerID `json:",omitempty"`
+}
+
+// GetLoad returns the load of link, which ends at receiver.
+func (r *LoadReport) GetLoad(link LinkID, receiver LedgerID) Load {
+	if _, isQueued := slices.BinarySearch(r.QueuedLinks, link); isQueued {
+		return LoadQueued
+	}
+	if _, isBusy := slices.BinarySearch(r.BusyLedgers, receiver); isBusy {
+		return LoadBusy
+	}
+	return LoadLow
+}
+
+// IsEqual reports whether r and other have the same lists.
+func (r *LoadReport) IsEqual(other *LoadReport) bool {
+	return slices.Equal(r.QueuedLinks, other.QueuedLinks) && slices.Equal(r.BusyLedgers, other.BusyLedgers)
+}
+
+// Encode implements Transaction.
+func (r *LoadReport) Encode() []byte { return r.Append(startTransaction(transactionLoadReport, 32)) }
+
+// Append appends the fields' canonical encoding.
+func (r *LoadReport) Append(buffer []byte) []byte {
+	return appendAscending(appendAscending(buffer, r.QueuedLinks), r.BusyLedgers)
+}
+
+// ReadLoadReport reads what Append wrote.
+func ReadLoadReport(reader *wire.Reader) *LoadReport {
+	return &LoadReport{QueuedLinks: readAscending(reader, ReadLinkID), BusyLedgers: readAscending(reader, ReadLedgerID)}
+}
+
+func appendAscending[ID LinkID | LedgerID](buffer []byte, ids []ID) []byte {
+	buffer = wire.AppendUint(buffer, len(ids))
+	for _, id := range ids {
+		buffer = wire.AppendUint(buffer, id)
+	}
+	return buffer
+}
+
+func readAscending[ID LinkID | LedgerID](reader *wire.Reader, readID func(*wire.Reader) ID) (ids []ID) {
+	for index := range reader.Count(1) {
+		if ids = append(ids, readID(reader)); index > 0 && ids[index] <= ids[index-1] {
+			reader.Fail("ID %d follows ID %d, expected ascending order", ids[index], ids[index-1])
+		}
+	}
+	return ids
+}
