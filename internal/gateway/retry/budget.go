@@ -1,6 +1,7 @@
 package retry
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -101,14 +102,16 @@ func (s *Scheduler) openPace(path ir.Path, index int) *linkPace {
 	if pace.DuplicateAt >= pace.Rate.AdjustedAt && pace.DuplicateAt != 0 {
 		load = ir.LoadQueued
 	}
+	maxRate := cmp.Or(int64(s.block.Registry.GetProfile(id).Link.RateLimit), maxPacedRate)
+	minRate := min(minPacedRate, maxRate)
 	rate := pace.Rate.Adjust(load, now, pacing.Limits{
-		Initial: max(networkInitialRate/int64(len(s.block.Registry.Records().Ledgers)), minPacedRate),
-		Min:     minPacedRate, Max: maxPacedRate,
+		Initial: max(min(networkInitialRate/int64(len(s.block.Registry.Records().Ledgers)), maxRate/2), minRate),
+		Min:     minRate, Max: maxRate,
 		// A load behind a challenge window shows too late for any feedback.
 		FeedbackDelay: routing.SumFinalityDelays(s.block.Registry, ir.NewPath(path[:index+1]...)) + pacing.SignalDelay,
 	})
 	burstTime := pacing.AdjustmentInterval + s.block.Ledger.BlockInterval
-	pace.Limit, pace.Height = quota.RateLimit{PerSecond: rate, Burst: rate * int64(burstTime) / int64(ir.Second)}, s.block.Height
+	pace.Limit, pace.Height = quota.RateLimit{PerSecond: rate, Burst: 1 + rate*int64(burstTime)/int64(ir.Second)}, s.block.Height
 	return pace
 }
 
