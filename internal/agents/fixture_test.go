@@ -46,13 +46,25 @@ func newFixture(t *testing.T, protocolName string, window ir.Duration) *fixture 
 // newFixtureWithBlockInterval is newFixture with blockInterval on both ledgers. 0 selects the default.
 func newFixtureWithBlockInterval(t *testing.T, protocolName string, window ir.Duration, blockInterval time.Duration) *fixture {
 	t.Helper()
+	return newFixtureWithOptions(t, protocolName, blockInterval, virtualnet.Options{ChallengeWindow: window})
+}
+
+// newSilentFixture is newFixtureWithBlockInterval without reports of links, so a backlog grows in the outbox.
+func newSilentFixture(t *testing.T, protocolName string, window ir.Duration, blockInterval time.Duration) *fixture {
+	t.Helper()
+	return newFixtureWithOptions(t, protocolName, blockInterval, virtualnet.Options{ChallengeWindow: window, OmitsLinkState: true})
+}
+
+func newFixtureWithOptions(t *testing.T, protocolName string, blockInterval time.Duration, options virtualnet.Options) *fixture {
+	t.Helper()
+	options.Seed, options.Applications = 1, []app.Application{inbox.Application{}}
 	description, err := topology.Parse(fmt.Appendf(nil, `
 ledgers: [{name: a, replicas: 4, finality_delay_ms: %[1]d, block_interval_ms: %[3]d}, {name: b, replicas: 4, finality_delay_ms: %[1]d, block_interval_ms: %[3]d}]
 links: [{between: [a, b], protocol: %[2]s}]`, finalityDelay.Milliseconds(), protocolName, blockInterval.Milliseconds()))
 	if err != nil {
 		t.Fatal(err)
 	}
-	network, err := virtualnet.New(description, virtualnet.Options{Seed: 1, Applications: []app.Application{inbox.Application{}}, ChallengeWindow: window})
+	network, err := virtualnet.New(description, options)
 	if err != nil {
 		t.Fatal(err)
 	}

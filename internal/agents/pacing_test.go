@@ -13,7 +13,7 @@ import (
 
 func TestLargeBacklogIsPaced(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, committee.Name, 0)
+	f := newSilentFixture(t, committee.Name, 0, 0)
 	f.payload = make([]byte, 16<<10)
 	f.reviseLink(func(link *registry.Link) { link.Paused = true })
 	f.send(20 * time.Second)
@@ -35,14 +35,14 @@ func (f *fixture) createBacklog(duration time.Duration) {
 
 func TestLongBacklogDrainsAsFastAsTheReceiverApplies(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, committee.Name, 0)
+	f := newSilentFixture(t, committee.Name, 0, 0)
 	f.createBacklog(2 * time.Minute)
 	f.waitForExecution(12 * time.Second)
 }
 
 func TestStandbyLeavesAPacedBacklogToThePrimary(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, committee.Name, 0)
+	f := newSilentFixture(t, committee.Name, 0, 0)
 	f.createBacklog(time.Minute)
 	f.World.RunFor(2 * time.Second) // The standby has taken over the paused link, and yields.
 	var standbyCount int

@@ -36,7 +36,7 @@ func (f *fixture) queryStatuses(checkpoints []ir.Checkpoint) []optimistic.Status
 
 func TestRestartedProposerClaimsACheckpointThatAnotherSkipped(t *testing.T) {
 	const skippedIndex = 300
-	f := newFixtureWithBlockInterval(t, optimistic.Name, 2*ir.Minute, sendInterval)
+	f := newSilentFixture(t, optimistic.Name, 2*ir.Minute, sendInterval)
 	proposers := f.profile.KeySets[optimistic.RoleProposer].Members
 	forEachProcess(proposers, f.World.PowerOff)
 	f.send(25 * time.Second)

@@ -14,11 +14,10 @@ const (
 	unreachableTickCount = 5
 	// stalledTickCount ticks with a heartbeat and without progress exceed the takeover by a standby agent.
 	stalledTickCount = 5
+	// A slow link gets lateStalledTickCount instead. An overloaded one advances in bursts, and each stop causes resends.
+	lateStalledTickCount = 10 * ticksPerSecond
 	// A link is slow after slowTickCount ticks with a delay of at least slowDelay, unless that delay falls.
 	slowTickCount, slowDelay = 4, 2 * ir.Second
-	// A stopped link that is late works again once its delay has fallen in catchUpTickCount consecutive ticks. One that
-	// advances in rare bursts would otherwise stop again and again, and each stop causes resends.
-	catchUpTickCount = 4
 	// maxNormalDelay is the delay below which a link has caught up.
 	maxNormalDelay = ir.Second
 )
@@ -60,9 +59,8 @@ type detector struct {
 	// blockedTickCounts has, per queue, the consecutive samples with a head and without progress.
 	blockedTickCounts [queueCount]int
 	// lateTickCount consecutive samples had at least slowDelay, and none had less than the first, firstLateDelay.
-	lateTickCount    int
-	firstLateDelay   ir.Duration
-	fallingTickCount int
+	lateTickCount  int
+	firstLateDelay ir.Duration
 	// normalTickCount is the number of consecutive samples below maxNormalDelay. With a fault it runs up to
 	// holdTickCount.
 	normalTickCount, holdTickCount int
@@ -72,13 +70,16 @@ type detector struct {
 
 // recordSilence is the tick of a link whose receiver is unreachable.
 func (d *detector) recordSilence() {
-	d.blockedTickCounts, d.lateTickCount, d.fallingTickCount = [queueCount]int{}, 0, 0
+	d.blockedTickCounts, d.lateTickCount = [queueCount]int{}, 0
 	d.setFault(ir.LinkUnreachable, stoppedHoldTickCount)
 }
 
 // recordSample is the tick of a link whose receiver has sent a heartbeat since the previous one.
 func (d *detector) recordSample(current sample) {
-	isBlocked, isStalled := false, false
+	isBlocked, isStalled, maxBlockedCount := false, false, stalledTickCount
+	if d.fault == ir.LinkSlow {
+		maxBlockedCount = lateStalledTickCount
+	}
 	for index, queue := range current {
 		count := &d.blockedTickCounts[index]
 		if queue.delay == 0 || queue.position > d.last[index].position {
@@ -86,18 +87,14 @@ func (d *detector) recordSample(current sample) {
 		} else if d.last[index].delay > 0 || d.fault.IsStopped() {
 			*count++
 		}
-		isBlocked, isStalled = isBlocked || *count > 0, isStalled || *count >= stalledTickCount
-	}
-	delay := current.getDelay()
-	if d.fallingTickCount++; delay >= d.last.getDelay() {
-		d.fallingTickCount = 0
+		isBlocked, isStalled = isBlocked || *count > 0, isStalled || *count >= maxBlockedCount
 	}
 	d.last = current
-	d.recordDelay(delay)
+	d.recordDelay(current.getDelay())
 	switch {
 	case isStalled:
 		d.setFault(ir.LinkStalled, stoppedHoldTickCount)
-	case d.fault.IsStopped() && (isBlocked || delay >= maxNormalDelay && d.fallingTickCount < catchUpTickCount):
+	case d.fault.IsStopped() && isBlocked:
 	case d.lateTickCount >= slowTickCount && !isBlocked:
 		d.setFault(ir.LinkSlow, slowHoldTickCount)
 	case d.fault == 0:

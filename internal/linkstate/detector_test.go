@@ -62,15 +62,23 @@ func TestHeartbeatWithoutProgressDoesNotEndAnOutage(t *testing.T) {
 	}
 }
 
-func TestStoppedLinkStaysStoppedUntilItCatchesUp(t *testing.T) {
+func TestLinkThatAdvancesInBurstsStopsOnce(t *testing.T) {
 	var d detector
-	d.recordSilence()
-	for _, delay := range []ir.Duration{5000, 5400, 5800, 5100, 5500, 5900, 5300, 4700, 4100} {
-		if feedDelays(&d, delay); !d.fault.IsStopped() {
-			t.Fatalf("the delay %d ms gives the fault %s, expected the link to stay stopped", delay, d.fault)
+	feedBlocked := func(tickCount int) {
+		for range tickCount {
+			d.recordSample(sample{deliveryQueue: {position: d.last[deliveryQueue].position, delay: d.last.getDelay() + 500}})
 		}
 	}
-	if feedDelays(&d, 3500); d.fault != ir.LinkSlow {
-		t.Fatalf("a delay that keeps falling gives the fault %s, expected slow", d.fault)
+	if feedBlocked(1 + stalledTickCount); d.fault != ir.LinkStalled {
+		t.Fatalf("the first stall gives the fault %s, expected stalled", d.fault)
+	}
+	for range 3 {
+		feedDelays(&d, d.last.getDelay()+400)
+		if feedBlocked(lateStalledTickCount - 1); d.fault != ir.LinkSlow {
+			t.Fatalf("a pause after a burst gives the fault %s, expected slow", d.fault)
+		}
+	}
+	if feedBlocked(1); d.fault != ir.LinkStalled {
+		t.Fatalf("a pause of %d ticks gives the fault %s, expected stalled", lateStalledTickCount, d.fault)
 	}
 }

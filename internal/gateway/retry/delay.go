@@ -1,6 +1,8 @@
 package retry
 
 import (
+	"slices"
+
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -31,6 +33,21 @@ func (s *Scheduler) mayBeDelayed(stream *Stream, f *flight, resendPath ir.Path) 
 	}
 	return links.hasBeenLate || s.hasQueue(path) || s.hasQueue(resendPath) ||
 		isLate(stream.findPath(path)) || isLate(stream.findPath(resendPath))
+}
+
+// isOnlySlow reports whether nothing but the report of a slow link is against path.
+func (s *Scheduler) isOnlySlow(stream *Stream, path ir.Path) bool {
+	record := stream.findPath(path)
+	return s.summarizeLinks(path).condition == conditionDegraded && (record == nil || record.Condition == conditionWorking)
+}
+
+// addsLoad reports whether traffic that moves from the path current to alternate would join a queue, or take more of a
+// CPU that is short. The links of a long path have little traffic, so they are the last to be late in an overload.
+func (s *Scheduler) addsLoad(alternate, current ir.Path) bool {
+	return slices.ContainsFunc(alternate.Links(), func(id ir.LinkID) bool {
+		load := s.getLinkLoad(id)
+		return !slices.Contains(current.Links(), id) && (load == ir.LoadQueued || load == ir.LoadBusy && alternate.Len() > current.Len())
+	})
 }
 
 // getDelayedWaitEnd returns when the oldest message of f is resent over the group's ResendRoute, although it may be only

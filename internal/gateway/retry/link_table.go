@@ -15,7 +15,8 @@ const (
 	// heldSinceMargin covers the overhead of an attempt's hops before a stopped link.
 	heldSinceMargin = ir.Second
 	// suspicionListTime exceeds the longest interval between probes.
-	suspicionListTime = ir.Minute
+	suspicionListTime  = ir.Minute
+	maxCachedSummaries = 4096
 )
 
 // linkRecord is what a source knows of one direction of a link.
@@ -78,8 +79,15 @@ func (s *Scheduler) ApplyLinkReport(report *ir.LinkReport) {
 	}
 	link := collections.OpenEntry(&s.state.Links, report.Link)
 	wasStopped, hadFault := link.isStopped(), link.hasFault()
+	isSameFault := link.Reports[end].Fault == ir.LinkSlow && report.Fault == ir.LinkSlow
 	link.Reports[end] = *report
-	s.state.Version++
+	clear(s.summaries)
+	// An overloaded network changes a delay in almost every block. Groups with a slow link see it within routeLifetime.
+	if !isSameFault {
+		s.state.Version++
+	} else if s.block.Time.Sub(s.state.DelayChangedAt) >= minSearchInterval {
+		s.state.Version, s.state.DelayChangedAt = s.state.Version+1, s.block.Time
+	}
 	switch {
 	case !wasStopped && link.isStopped():
 		link.StoppedAt, link.ResumedAt = s.block.Time, 0
@@ -121,7 +129,20 @@ type linkSummary struct {
 	failureCount int
 }
 
-func (s *Scheduler) summarizeLinks(path ir.Path) (summary linkSummary) {
+func (s *Scheduler) summarizeLinks(path ir.Path) linkSummary {
+	if len(s.state.Links) == 0 {
+		return linkSummary{}
+	}
+	summary, isCached := s.summaries[path]
+	if !isCached {
+		if summary = s.computeSummary(path); len(s.summaries) < maxCachedSummaries {
+			s.summaries[path] = summary
+		}
+	}
+	return summary
+}
+
+func (s *Scheduler) computeSummary(path ir.Path) (summary linkSummary) {
 	addLink := func(link *linkRecord, ifStopped condition) {
 		switch {
 		case link.isStopped():

@@ -174,6 +174,7 @@ func (s *Scheduler) failPath(stream *Stream, record *pathRecord, sentAt ir.Time,
 		link.FailureCount++
 		link.HoldUntil = max(link.HoldUntil, record.HoldUntil)
 	}
+	clear(s.summaries)
 }
 
 // restorePath records the evidence that the path of record works, for it and for each link whose hold-down has ended.
@@ -185,6 +186,7 @@ func (s *Scheduler) restorePath(stream *Stream, record *pathRecord) {
 		if link := s.state.Links[id]; link != nil && link.FailureCount > 0 && s.block.Time >= link.HoldUntil {
 			link.FailureCount = 0
 			s.state.Version++
+			clear(s.summaries)
 		}
 	}
 }

@@ -1,6 +1,8 @@
 package retry
 
 import (
+	"math"
+
 	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/routing"
 	"github.com/fallowmere/hopgate/ir"
@@ -149,14 +151,21 @@ func (s *Scheduler) selectRoute(stream *Stream, group *Group) {
 // outage has lasted as long as the detour adds, which at most doubles the least delay.
 func (s *Scheduler) searchRoute(stream *Stream, group *Group, preferredPenalty int, nearFloor ir.Duration) {
 	request := group.NewRouteRequest(s.block, stream.id)
-	getPenalty := func(route routing.Route) int { return s.getPenalty(stream, route.Path) }
+	isOnlySlow := s.isOnlySlow(stream, group.Preferred.Path)
+	getPenalty := func(route routing.Route) int {
+		// The load of the route in use may be the group's own.
+		if isOnlySlow && route != group.Route && s.addsLoad(route.Path, group.Preferred.Path) {
+			return math.MaxInt
+		}
+		return s.getPenalty(stream, route.Path)
+	}
 	near, ok := routing.FindAlternate(s.block.Registry, request, min(nearFloor, group.getMaxFloor()), getPenalty)
 	if !ok || getPenalty(near)>>penaltyFailureShift >= preferredPenalty>>penaltyFailureShift {
 		near = group.Preferred
 	}
 	group.Route, group.Detour = near, routing.Route{}
 	nearCondition := s.getCondition(stream, near.Path)
-	if nearCondition == conditionWorking {
+	if nearCondition == conditionWorking || s.isOnlySlow(stream, near.Path) {
 		return
 	}
 	getCondition := func(route routing.Route) int { return int(s.getCondition(stream, route.Path)) }

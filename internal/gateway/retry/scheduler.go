@@ -33,6 +33,8 @@ type State struct {
 	Links map[ir.LinkID]*linkRecord `json:",omitempty"`
 	// Version counts the changes that may affect a group's route or its flights.
 	Version uint64
+	// DelayChangedAt is when Version last counted a report that only changed the delay of a slow link.
+	DelayChangedAt ir.Time `json:",omitempty"`
 	// Groups counts the PoolCost of each owner's groups.
 	Groups share.Quota `json:",omitzero"`
 	// Timers divides timerRate.
@@ -75,11 +77,13 @@ type Scheduler struct {
 	streams []*Stream
 	// withheldWork is the work of sending the messages whose first attempt the block has withheld.
 	withheldWork int
+	// summaries caches the results of summarizeLinks. Each change of the table clears it.
+	summaries map[ir.Path]linkSummary
 }
 
 // NewScheduler returns a Scheduler without streams.
 func NewScheduler(context *block.Context, state *State) *Scheduler {
-	return &Scheduler{block: context, state: state}
+	return &Scheduler{block: context, state: state, summaries: map[ir.Path]linkSummary{}}
 }
 
 // AddStream adds a new or decoded stream. The order of the calls must be that of the streams' creation.

@@ -250,6 +250,18 @@ func TestOrderOfResendsBehindAStop(t *testing.T) {
 	}
 }
 
+func TestSlowLinkIsLeftOnlyForAPathWithoutAQueue(t *testing.T) {
+	for queuedHub, expected := range map[string]string{"hub": "twin", "twin": "hub"} {
+		f := newFixture(t)
+		f.reportQueues(queuedHub)
+		f.ApplyLinkReport(&ir.LinkReport{Link: f.getPath("hub")[1], Reporter: 3, Fault: ir.LinkSlow, Delay: 2 * ir.Second})
+		sequence := f.saveMessage(ir.Hour, 0)
+		if f.runBlocks(4 * ir.Second); f.describeMessage(sequence) != "sent: "+expected {
+			t.Errorf("with a queue at %s the message is %q, expected one attempt over %s", queuedHub, f.describeMessage(sequence), expected)
+		}
+	}
+}
+
 func TestReportInEveryBlockCausesOneSearchPerInterval(t *testing.T) {
 	f := newFixture(t)
 	group := f.stream.FindGroup(f.saveMessage(ir.Hour, 0))
