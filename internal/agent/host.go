@@ -26,6 +26,9 @@ const (
 	FrameSignReply
 	// FrameYield tells a standby relayer that the primary serves a link again.
 	FrameYield
+	// FrameLoadQuery asks a standby relayer for a FrameLoadReport.
+	FrameLoadQuery
+	FrameLoadReport
 )
 
 // frameVersion is the second byte of every frame.

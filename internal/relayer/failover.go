@@ -109,8 +109,10 @@ func (l *link) handleContention() {
 	if now >= l.nextNoticeAt {
 		l.nextNoticeAt = now + noticeInterval
 		frame := wire.AppendUint(agent.StartFrame(agent.FrameYield), l.id)
-		for _, standby := range l.profile.GetRelayers()[1:] {
-			l.host.Env.Send(standby, frame)
+		for _, name := range l.profile.GetRelayers() {
+			if name != l.host.Env.Name() {
+				l.host.Env.Send(name, frame)
+			}
 		}
 		l.requestPoll()
 	}

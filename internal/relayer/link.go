@@ -33,7 +33,7 @@ type link struct {
 	sender   *sender
 	receiver *receiver
 	source   agent.Source
-	// rank is the result of relayer.getRank.
+	// rank is the result of sender.getRank.
 	rank int
 	// isActive is false for a standby that only watches the link.
 	isActive bool

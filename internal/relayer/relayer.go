@@ -33,6 +33,8 @@ func Install(host *agent.Host, sources map[string]agent.Source) {
 	host.WatchRegistry(installed.applyRegistry)
 	host.ListLinkFailures = installed.listFailures
 	host.Handle(agent.FrameYield, installed.handleYield)
+	host.Handle(agent.FrameLoadQuery, installed.handleLoadQuery)
+	host.Handle(agent.FrameLoadReport, installed.handleLoadReport)
 }
 
 func (r *relayer) applyRegistry() {
@@ -51,21 +53,16 @@ func (r *relayer) applyRegistry() {
 		r.senders[index].applyRecord(&record)
 		// Connecting now keeps the search for a leader out of the first delivery.
 		for _, profile := range r.host.Registry().GetOutbound(record.ID) {
-			if r.getRank(profile) >= 0 && !profile.Link.Removed {
+			if r.senders[index].getRank(profile.GetRelayerShard()) >= 0 && !profile.Link.Removed {
 				r.getReceiver(profile.To.ID).ledger.FetchRevision()
 			}
 		}
 	}
 }
 
-// getRank returns 0 if the relayer is the primary of the link with profile, 1 if it is the standby, and otherwise -1.
-func (r *relayer) getRank(profile *registry.Profile) int {
-	return slices.Index(profile.GetRelayers(), r.host.Env.Name())
-}
-
 func (r *relayer) handleYield(from string, reader *wire.Reader) {
 	contested := r.links[ir.LinkID(reader.Uint32())]
-	if reader.Finish() == nil && contested != nil && contested.rank > 0 && from == contested.profile.GetRelayers()[0] {
+	if reader.Finish() == nil && contested != nil && contested.rank > 0 && slices.Contains(contested.profile.GetRelayers(), from) {
 		contested.handleYieldNotice()
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/agent"
+	"github.com/fallowmere/hopgate/internal/balance"
 	"github.com/fallowmere/hopgate/internal/linkquery"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -23,6 +24,7 @@ const (
 type sender struct {
 	relayer *relayer
 	ledger  *agent.Ledger
+	record  *registry.Ledger
 	// rank is the relayer's index in the ledger's Relayers, or -1 if it is no longer listed.
 	rank int
 	// shard is the shard of the links whose primary the relayer is, or -1.
@@ -41,6 +43,7 @@ type sender struct {
 
 	witnessFeed *witnessFeed
 	restoreFeed restoreFeed
+	delegation  delegation
 }
 
 func newSender(r *relayer, id ir.LedgerID) *sender {
@@ -66,11 +69,23 @@ func (s *sender) getFinalityDelay() time.Duration {
 // applyRecord applies the ledger's record in a new registry.
 func (s *sender) applyRecord(record *registry.Ledger) {
 	name := s.relayer.host.Env.Name()
+	s.record = record
 	s.rank, s.shard = slices.Index(record.Relayers, name), slices.Index(record.GetPrimaryRelayers(), name)
 	for _, served := range s.links {
 		served.profile = s.relayer.host.Registry().GetProfile(served.id)
-		previousRank := served.rank
-		if served.rank = s.relayer.getRank(served.profile); served.rank != previousRank || !served.isServed() {
+		if !served.isServed() {
+			served.setActive(false)
+		}
+	}
+	s.updateRanks()
+}
+
+// updateRanks follows a change of the registry or of the delegation.
+func (s *sender) updateRanks() {
+	for _, served := range s.links {
+		if rank := s.getRank(served.profile.GetRelayerShard()); rank != served.rank {
+			// A new standby's timeouts start now.
+			served.rank, served.failover = rank, failover{}
 			served.setActive(served.rank == 0 && served.isServed())
 		}
 	}
@@ -80,8 +95,8 @@ func (s *sender) applyRecord(record *registry.Ledger) {
 // updateSubscription subscribes a primary to its shard, and a standby to the shards in which it has taken over a link.
 func (s *sender) updateSubscription() {
 	var isNeeded [registry.MaxRelayerShards]bool
-	if s.shard >= 0 {
-		isNeeded[s.shard] = true
+	for shard := range s.record.GetPrimaryRelayers() {
+		isNeeded[shard] = s.getRank(shard) == 0
 	}
 	for _, served := range s.links {
 		if served.isActive {
@@ -107,7 +122,7 @@ func (s *sender) getLink(id ir.LinkID) (served *link, isNew bool) {
 		return served, false
 	}
 	profile := r.host.Registry().GetProfile(id)
-	if profile == nil || profile.From.ID != s.ledger.ID || r.sources[profile.Link.Protocol] == nil || r.getRank(profile) < 0 {
+	if profile == nil || profile.From.ID != s.ledger.ID || r.sources[profile.Link.Protocol] == nil || s.getRank(profile.GetRelayerShard()) < 0 {
 		return nil, false
 	}
 	served = &link{
@@ -117,7 +132,7 @@ func (s *sender) getLink(id ir.LinkID) (served *link, isNew bool) {
 		sender:   s,
 		receiver: r.getReceiver(profile.To.ID),
 		source:   r.sources[profile.Link.Protocol],
-		rank:     r.getRank(profile),
+		rank:     s.getRank(profile.GetRelayerShard()),
 		window:   maxWindow,
 	}
 	served.isActive = served.rank == 0 && served.isServed()
@@ -138,6 +153,7 @@ func (s *sender) handlePublication(publication linkquery.Publication) {
 			served.isSynced = true
 		}
 		served.addPublished(batch)
+		s.delegation.idleAt = s.relayer.host.Env.Elapsed() + balance.MaxSampleAge
 	}
 	s.witnessFeed.addPublication(publication)
 }
@@ -148,7 +164,10 @@ func (s *sender) handleTick() {
 	}
 	// The primary polls only for a missed publication.
 	s.tickCount++
-	if s.shard < 0 || s.tickCount%2 == 0 {
+	if s.tickCount%2 == 0 {
+		s.updateDelegation()
+	}
+	if s.shard < 0 || s.delegation.isRequested || s.tickCount%2 == 0 {
 		s.listOutboxes()
 		s.restoreFeed.pollPendingSources()
 	}
@@ -162,6 +181,8 @@ func (s *sender) listOutboxes() {
 		return
 	}
 	s.isListing = true
+	env := s.relayer.host.Env
+	startedAt := env.Elapsed()
 	s.ledger.ListOutboxes(func(outboxes []linkquery.Outbox, err *ir.Error) {
 		s.isListing = false
 		if err != nil && err.Code == ir.CodeRolledBack {
@@ -173,6 +194,7 @@ func (s *sender) listOutboxes() {
 			return
 		}
 		s.hasListing = true
+		s.delegation.ledgerRoundTrip.AddSample(env.Elapsed()-startedAt, env.Elapsed())
 		isListed := make(map[ir.LinkID]bool, len(outboxes))
 		for _, outbox := range outboxes {
 			if served, _ := s.getLink(outbox.Link); served != nil {

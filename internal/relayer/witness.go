@@ -52,7 +52,7 @@ func (f *witnessFeed) addPublication(publication linkquery.Publication) {
 // listNeighbours returns the receivers of the links that the relayer serves.
 func (f *witnessFeed) listNeighbours() (neighbours []ir.LedgerID) {
 	for _, profile := range f.relayer.host.Registry().GetOutbound(f.ledger.ID) {
-		if !profile.Link.Removed && f.relayer.getRank(profile) >= 0 && !slices.Contains(neighbours, profile.To.ID) {
+		if !profile.Link.Removed && slices.Contains(profile.GetRelayers(), f.relayer.host.Env.Name()) && !slices.Contains(neighbours, profile.To.ID) {
 			neighbours = append(neighbours, profile.To.ID)
 		}
 	}

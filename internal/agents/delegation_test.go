@@ -1,0 +1,98 @@
+package agents_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fallowmere/hopgate/internal/actor"
+	"github.com/fallowmere/hopgate/internal/agent"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+var lightLoad = actor.Load{Cores: 2, Utilization: 0.3, OwnCores: 0.1}
+
+// separateRelayers gives each of the source's relayers its own host with lightLoad.
+func (f *fixture) separateRelayers() (primary, standby string) {
+	var processes []registry.Process
+	for _, name := range f.profile.GetRelayers() {
+		process := *f.current.GetProcess(name)
+		process.Host = name
+		processes = append(processes, process)
+		f.World.SetLoad(name, lightLoad)
+	}
+	f.revise(registry.Records{Processes: processes}, source, destination)
+	f.send(3 * time.Second)
+	return processes[0].Name, processes[1].Name
+}
+
+func (f *fixture) delayFramesOf(name string, delay time.Duration) {
+	for _, process := range f.current.Records().Processes {
+		f.World.SetLinkDelay(name, process.Name, delay)
+	}
+}
+
+// checkOnlyRelayer sends for 2 s, and fails unless the relayer called expected submits every delivery.
+func (f *fixture) checkOnlyRelayer(expected string) {
+	f.t.Helper()
+	counts := map[string]int{}
+	f.World.Filter = func(from, _ string, frame []byte) bool {
+		if isDelivery(frame) {
+			counts[from]++
+		}
+		return true
+	}
+	if f.send(2 * time.Second); len(counts) != 1 || counts[expected] == 0 {
+		f.t.Fatalf("the relayers submitted %v, expected deliveries only of %s", counts, expected)
+	}
+}
+
+func TestStandbyDeliversWhileThePrimarysNetworkIsSlow(t *testing.T) {
+	runForEachProtocol(t, func(_ *testing.T, f *fixture) {
+		primary, standby := f.separateRelayers()
+		f.delayFramesOf(primary, 100*time.Millisecond)
+		f.send(8 * time.Second)
+		f.checkOnlyRelayer(standby)
+		f.World.RunFor(40 * time.Second)
+		f.checkOnlyRelayer(standby)
+		f.delayFramesOf(primary, 0)
+		f.World.RunFor(33 * time.Second)
+		f.checkOnlyRelayer(primary)
+		f.waitForExecution(time.Second)
+		f.waitForRelease()
+	})
+}
+
+func TestDelegationEndsWhenEitherRelayerFails(t *testing.T) {
+	for failedIndex := range 2 {
+		f := newFixture(t, "committee", 0)
+		primary, standby := f.separateRelayers()
+		f.World.SetLoad(primary, actor.Load{Cores: 2, Utilization: 1, OwnCores: 0.1, RunQueueRatio: 3})
+		f.send(11 * time.Second)
+		f.checkOnlyRelayer(standby)
+		f.World.PowerOff(f.profile.GetRelayers()[failedIndex])
+		f.send(6 * time.Second)
+		f.checkOnlyRelayer(f.profile.GetRelayers()[1-failedIndex])
+		f.waitForExecution(time.Second)
+	}
+}
+
+func TestPrimaryKeepsItsLinksIfTheLedgerIsSlow(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, "light_client", 0)
+	primary, _ := f.separateRelayers()
+	f.World.SetLinkDelay(f.GetLeader(source), primary, 100*time.Millisecond)
+	f.send(10 * time.Second)
+	f.checkOnlyRelayer(primary)
+}
+
+func TestRelayersOnOneHostExchangeNoLoad(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, "light_client", 0)
+	f.World.Filter = func(from, _ string, frame []byte) bool {
+		if agent.FrameKind(frame[0]) == agent.FrameLoadQuery {
+			t.Errorf("%s sent a load query", from)
+		}
+		return true
+	}
+	f.send(3 * time.Second)
+}
