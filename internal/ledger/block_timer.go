@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/actor"
+	"github.com/fallowmere/hopgate/internal/ledger/schedule"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -14,6 +16,28 @@ type blockPlan struct {
 	// closeAt is a monotonic time, and not before the admission of any open transaction or the start of the term.
 	closeAt   time.Duration
 	isInterim bool
+}
+
+func newScheduler(r *Replica) schedule.Scheduler {
+	return schedule.NewScheduler(schedule.Config{
+		Interval: r.config.BlockInterval.Std(), FinalityDelay: r.config.FinalityDelay.Std(), Group: r.config.TickGroup,
+		GetLoad: func() actor.Load { return combineLoads(r.env.GetLoad(), r.peers, r.env.Elapsed()) },
+	}, r.env.Elapsed())
+}
+
+// combineLoads returns own, with the mean of the peers' machines instead of its own if they are busier.
+// Followers do most of a block's work.
+func combineLoads(own actor.Load, peers []*member, now time.Duration) actor.Load {
+	var utilization, runQueueRatio, count float64
+	for _, peer := range peers {
+		if report := &peer.load.report; now < peer.load.expiresAt && report.Cores > 0 {
+			utilization, runQueueRatio, count = utilization+report.Utilization, runQueueRatio+report.RunQueueRatio, count+1
+		}
+	}
+	if utilization > own.Utilization*count {
+		own.Utilization, own.RunQueueRatio = utilization/count, runQueueRatio/count
+	}
+	return own
 }
 
 // machineWake is the machine's GetNextWake after the block with the time readAt.

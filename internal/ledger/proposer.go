@@ -109,7 +109,7 @@ func (r *Replica) advanceProposer() {
 func (r *Replica) startProposer() {
 	last, _ := r.readLastBlock()
 	r.proposer = proposer{
-		isActive: true, replica: r, scheduler: schedule.NewScheduler(r.config.BlockInterval.Std(), r.config.TickGroup),
+		isActive: true, replica: r, scheduler: newScheduler(r),
 		plan: blockPlan{closeAt: never}, lastBlockTime: last.Time, lastRegularTime: last.Time,
 		wake: machineWake{dueAt: r.machine.GetNextWake(), readAt: r.applied.time},
 	}

@@ -29,8 +29,9 @@ const (
 	percentPerRunQueueRatio = 45
 	// sampleWeight is the weight of a window in the moving averages.
 	sampleWeight = 0.3
-	// Two consecutive windows count at once, less burstMargin.
-	burstMargin = 0.08
+	// A load counts without its average, less burstMargin, in its second window, or if the admitted work has grown by
+	// loadStepFactor. So a step of the load gets its level at once, and a busy second without one changes nothing.
+	burstMargin, loadStepFactor = 0.08, 1.5
 	// minBusyWorkRate is the admitted work per second, about 400 messages, that pays for the shortest interval.
 	// A ledger keeps that interval down to half of it.
 	minBusyWorkRate = 1 << 20
@@ -38,16 +39,17 @@ const (
 	// A block is late if its Apply starts maxOrdinaryLag after its finality. Late blocks reveal what the load omits,
 	// such as a virtual machine's neighbours. They are counted, because a stall, however long, then affects one window.
 	maxOrdinaryLag = 8 * time.Millisecond
-	// A window of samples has at least this length and this count.
+	// A window has at least windowLength. It counts as at least minSampleCount blocks, so one late block never overloads it.
 	windowLength   = time.Second
-	minSampleCount = 6
+	minSampleCount = 4
 	// A window is overloaded if over 1/overloadedDivisor of its blocks are late, and calm with at most 1/calmDivisor.
 	overloadedDivisor, calmDivisor = 3, 6
 	// overloadedWindowCount consecutive overloaded windows raise the level by overloadedStepCount.
 	overloadedWindowCount, overloadedStepCount = 2, 2
 
-	// The level falls by one after a hold time in which every window allows that. The hold time doubles whenever that
-	// proves wrong within maxHoldTime, so probes of an overloaded machine become rare.
+	// The level falls after a hold time in which every window allows that. The hold time doubles whenever that
+	// proves wrong within maxHoldTime, so probes of an overloaded machine become rare. A block costs most at its
+	// finality, so after a decrease the finality delay passes first.
 	minHoldTime     = 3 * time.Second
 	maxFailureCount = 6
 	maxHoldTime     = minHoldTime << maxFailureCount
@@ -64,6 +66,7 @@ type governor struct {
 	level int
 	// thresholdOffset is added to each maxPressure.
 	thresholdOffset float64
+	finalityDelay   time.Duration
 
 	window window
 	// overloadedCount is the number of consecutive overloaded windows at this level.
@@ -80,25 +83,34 @@ type governor struct {
 	failureCounts [len(levels)]int
 }
 
-func newGovernor(group int) governor {
-	return governor{level: baseLevel, thresholdOffset: (spreadGroup(group) - 0.5) * thresholdSpread}
+func newGovernor(config Config, now time.Duration) governor {
+	return governor{
+		level: baseLevel, thresholdOffset: (spreadGroup(config.Group) - 0.5) * thresholdSpread,
+		finalityDelay: config.FinalityDelay, window: window{startedAt: now}, calmSince: now + config.FinalityDelay,
+	}
 }
 
-// addSample reports a block that was applied lag after its finality.
-func (g *governor) addSample(lag time.Duration, load actor.Load, now time.Duration) {
-	w := &g.window
-	if w.sampleCount == 0 {
-		w.startedAt = now
-	}
-	w.sampleCount++
+// addLag reports a block that was applied lag after its finality.
+func (g *governor) addLag(lag time.Duration) {
+	g.window.sampleCount++
 	if lag > maxOrdinaryLag {
-		w.lateCount++
+		g.window.lateCount++
 	}
-	if w.sampleCount >= minSampleCount && now >= w.startedAt+windowLength {
-		g.updateMeans(load, float64(w.work)/(now-w.startedAt).Seconds())
-		g.updateLevel(load, now)
-		g.window, g.lastLoad = window{}, load
+}
+
+// advance ends the window if it is long enough. Only then does it call getLoad.
+func (g *governor) advance(getLoad func() actor.Load, now time.Duration) {
+	length := now - g.window.startedAt
+	if length < windowLength {
+		return
 	}
+	load, workRate := getLoad(), float64(g.window.work)/length.Seconds()
+	if workRate > loadStepFactor*max(g.meanWorkRate, minBusyWorkRate/8) {
+		g.lastLoad = load
+	}
+	g.updateMeans(load, workRate)
+	g.updateLevel(load, now)
+	g.window, g.lastLoad = window{startedAt: now}, load
 }
 
 func (g *governor) updateMeans(load actor.Load, workRate float64) {
@@ -128,37 +140,44 @@ func (g *governor) findLevel(load actor.Load, margin float64) int {
 }
 
 func (g *governor) updateLevel(load actor.Load, now time.Duration) {
-	if g.overloadedCount++; overloadedDivisor*g.window.lateCount <= g.window.sampleCount {
+	if g.overloadedCount++; overloadedDivisor*g.window.lateCount <= max(g.window.sampleCount, minSampleCount) {
 		g.overloadedCount = 0
 	}
-	// Neither one busy second nor an average that is still falling raises the level.
-	neededLevel := min(g.findLevel(g.lastLoad, 0), g.findLevel(load, 0), g.findLevel(g.meanLoad, 0))
-	neededLevel = max(neededLevel, min(g.findLevel(g.lastLoad, -burstMargin), g.findLevel(load, -burstMargin)))
+	neededLevel := min(g.findLevel(g.lastLoad, -burstMargin), g.findLevel(load, -burstMargin))
+	// An average that is still falling does not raise the level.
+	if min(g.findLevel(g.lastLoad, 0), g.findLevel(load, 0), g.findLevel(g.meanLoad, 0)) > g.level {
+		neededLevel = max(neededLevel, g.level+1)
+	}
+	if g.overloadedCount >= overloadedWindowCount {
+		neededLevel = min(max(neededLevel, g.level+overloadedStepCount), maxLevel)
+	}
 	allowedLevel := max(g.findLevel(g.meanLoad, hysteresis), g.findLevel(load, 0))
 	if load.Cores == 0 || g.meanWorkRate < minBusyWorkRate {
 		allowedLevel = max(allowedLevel, baseLevel)
 	}
 	if allowedLevel >= g.level || calmDivisor*g.window.lateCount > g.window.sampleCount {
-		g.calmSince = now
+		g.calmSince = max(g.calmSince, now)
 	}
 	switch {
-	case g.overloadedCount >= overloadedWindowCount:
-		g.raiseLevel(max(overloadedStepCount, (neededLevel-g.level+1)/2), now)
 	case neededLevel > g.level:
-		// The other ledgers of the machine take their steps too, so half of the distance is enough at first.
-		g.raiseLevel((neededLevel-g.level+1)/2, now)
+		g.raiseLevel(neededLevel, now)
 	case g.level < baseLevel && (load.Cores == 0 || g.meanWorkRate < minBusyWorkRate/2):
 		g.level, g.loweredAt = baseLevel, 0
 	case g.level > 0 && now-g.calmSince >= minHoldTime<<g.failureCounts[g.level-1]:
-		g.level, g.calmSince, g.loweredAt = g.level-1, now, now
+		// It falls half of the distance to allowedLevel, but skips no hold time.
+		level := g.level - 1
+		for 2*level > g.level+allowedLevel+1 && g.failureCounts[level-1] == 0 {
+			level--
+		}
+		g.level, g.calmSince, g.loweredAt = level, now+g.finalityDelay, now
 	}
 }
 
-func (g *governor) raiseLevel(stepCount int, now time.Duration) {
+func (g *governor) raiseLevel(level int, now time.Duration) {
 	if count := &g.failureCounts[g.level]; g.loweredAt != 0 && now-g.loweredAt < maxHoldTime {
 		*count = min(*count+1, maxFailureCount)
 	} else if g.loweredAt != 0 {
 		*count = 0
 	}
-	g.level, g.overloadedCount, g.loweredAt, g.calmSince = min(g.level+stepCount, maxLevel), 0, 0, now
+	g.level, g.overloadedCount, g.loweredAt, g.calmSince = level, 0, 0, now
 }

@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -20,10 +21,13 @@ type testLeader struct {
 	workRate    float64
 	timeByLevel [maxLevel + 1]time.Duration
 	changeCount int
+	// pendingLevels has the level at each second of the last finality delay, oldest first.
+	pendingLevels []int
 }
 
-func newTestLeader(group int) *testLeader {
-	return &testLeader{governor: newGovernor(group), workRate: busyWorkRate}
+func newTestLeader(config Config) *testLeader {
+	pendingLevels := slices.Repeat([]int{baseLevel}, int(config.FinalityDelay/time.Second))
+	return &testLeader{governor: newGovernor(config, 0), workRate: busyWorkRate, pendingLevels: pendingLevels}
 }
 
 func (l *testLeader) runUntil(end time.Duration, load actor.Load, getLag func(now time.Duration) time.Duration) {
@@ -33,7 +37,9 @@ func (l *testLeader) runUntil(end time.Duration, load actor.Load, getLag func(no
 		l.timeByLevel[level] += interval
 		l.now += interval
 		l.window.work += int(l.workRate * interval.Seconds())
-		l.addSample(getLag(l.now), load, l.now+getLag(l.now))
+		lag := getLag(l.now)
+		l.addLag(lag)
+		l.advance(func() actor.Load { return load }, l.now+lag)
 		if l.level != level {
 			l.changeCount++
 		}
@@ -43,7 +49,7 @@ func (l *testLeader) runUntil(end time.Duration, load actor.Load, getLag func(no
 func getNoLag(time.Duration) time.Duration { return 0 }
 
 func TestStallsDoNotLengthenTheInterval(t *testing.T) {
-	leader := newTestLeader(0)
+	leader := newTestLeader(Config{})
 	leader.runUntil(time.Hour, actor.Load{}, func(now time.Duration) time.Duration {
 		return max(900*time.Millisecond-now%(3100*time.Millisecond), time.Millisecond)
 	})
@@ -54,7 +60,7 @@ func TestStallsDoNotLengthenTheInterval(t *testing.T) {
 
 func TestLateBlocksFindTheLevelThatAMachineOfUnknownLoadCanCarry(t *testing.T) {
 	for neededLevel := baseLevel + 1; neededLevel <= maxLevel; neededLevel++ {
-		leader := newTestLeader(0)
+		leader := newTestLeader(Config{})
 		leader.runUntil(time.Hour, actor.Load{}, func(time.Duration) time.Duration {
 			return time.Duration(min(max(neededLevel-leader.level, 0), 1)) * time.Second
 		})
@@ -87,7 +93,7 @@ func TestLevelOfASteadyLoad(t *testing.T) {
 		"busy at a low priority":     {actor.Load{Cores: 2, Utilization: 1, RunQueueRatio: 0.05}, busyWorkRate, 80},
 		"busy event loop":            {actor.Load{Cores: 32, Utilization: 0.1, LoopBusyFraction: 0.82}, busyWorkRate, 200},
 	} {
-		leader := newTestLeader(1)
+		leader := newTestLeader(Config{Group: 1})
 		leader.workRate = test.workRate
 		leader.runUntil(20*time.Second, test.load, getNoLag)
 		if percent := levels[leader.level].percent; percent != test.expectedPercent {
@@ -97,7 +103,7 @@ func TestLevelOfASteadyLoad(t *testing.T) {
 }
 
 func TestOneBusySecondKeepsTheLevel(t *testing.T) {
-	leader, calm := newTestLeader(0), actor.Load{Cores: 2, Utilization: 0.5, RunQueueRatio: 0.4}
+	leader, calm := newTestLeader(Config{}), actor.Load{Cores: 2, Utilization: 0.5, RunQueueRatio: 0.4}
 	leader.runUntil(20*time.Second, calm, getNoLag)
 	for leader.changeCount = 0; leader.now < 10*time.Minute; {
 		leader.runUntil(leader.now+900*time.Millisecond, actor.Load{Cores: 2, Utilization: 1, RunQueueRatio: 9}, getNoLag)
@@ -121,7 +127,9 @@ func (m *testMachine) runFor(duration time.Duration, messageShare float64) (mean
 	for range duration / time.Second {
 		utilization := messageShare
 		for _, leader := range m.leaders {
-			utilization += m.tickShare * 100 / float64(levels[leader.level].percent) / float64(len(m.leaders))
+			leader.pendingLevels = append(leader.pendingLevels, leader.level)
+			utilization += m.tickShare * 100 / float64(levels[leader.pendingLevels[0]].percent) / float64(len(m.leaders))
+			leader.pendingLevels, leader.workRate = leader.pendingLevels[1:], 100*messageShare*minBusyWorkRate
 		}
 		meanUtilization += utilization / duration.Seconds()
 		measured := min(utilization+m.noise*m.random.NormFloat64(), 1)
@@ -135,8 +143,9 @@ func (m *testMachine) runFor(duration time.Duration, messageShare float64) (mean
 
 func newTestMachine(leaderCount int, tickShare, noise float64) *testMachine {
 	machine := &testMachine{tickShare: tickShare, noise: noise, random: rand.New(rand.NewPCG(1, 2))}
+	finalityDelays := []time.Duration{6 * time.Second, time.Second, 12 * time.Second, 0, 2 * time.Second, time.Second}
 	for index := range leaderCount {
-		machine.leaders = append(machine.leaders, newTestLeader(index%12))
+		machine.leaders = append(machine.leaders, newTestLeader(Config{Group: index % 12, FinalityDelay: finalityDelays[index%len(finalityDelays)]}))
 	}
 	return machine
 }
@@ -162,15 +171,19 @@ func TestLeadersOnAMachineSettle(t *testing.T) {
 	}
 }
 
-func TestBurstLengthensTheIntervalWithinSeconds(t *testing.T) {
+func TestLoadStepLengthensTheIntervalInOneWindow(t *testing.T) {
 	machine := newTestMachine(60, 0.2, 0.01)
 	for range 3 {
-		if utilization := machine.runFor(4*time.Minute, 0.15); utilization < 0.39 {
-			t.Fatalf("the utilization between bursts is %.2f, expected the shortest interval with 0.40", utilization)
+		machine.runFor(time.Minute, 0.15)
+		if utilization := machine.runFor(time.Minute, 0.15); utilization < 0.395 {
+			t.Fatalf("the utilization between bursts is %.3f, expected the shortest interval with 0.4", utilization)
 		}
-		machine.runFor(4*time.Second, 0.7)
-		if utilization := machine.runFor(16*time.Second, 0.7); utilization > 0.83 {
-			t.Fatalf("the utilization of a burst is %.2f, expected at most 0.83 of 0.95", utilization)
+		machine.runFor(2*time.Second, 0.7)
+		for _, leader := range machine.leaders {
+			if percent := levels[leader.level].percent; percent < 200 {
+				t.Fatalf("2 s into a burst the interval is %d%% of the configured one, expected at least 200%%", percent)
+			}
 		}
+		machine.runFor(18*time.Second, 0.7)
 	}
 }

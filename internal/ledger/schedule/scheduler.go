@@ -45,11 +45,20 @@ const (
 // Deadlines are the times at which a transaction needs a block. The earlier one suffices.
 type Deadlines struct{ Regular, Interim time.Duration }
 
+// Config describes a ledger.
+type Config struct {
+	// Interval is the configured time between ticks.
+	Interval, FinalityDelay time.Duration
+	// Group is the result of FindGroup.
+	Group int
+	// GetLoad returns the load of the ledger's machines.
+	GetLoad func() actor.Load
+}
+
 // Scheduler is the schedule of one leader.
 type Scheduler struct {
-	baseInterval time.Duration
-	group        int
-	governor     governor
+	config   Config
+	governor governor
 	// origin plus the group's phase is a tick.
 	origin                                     time.Duration
 	lastAdmittedAt, lastBlockAt, lastRegularAt time.Duration
@@ -57,10 +66,10 @@ type Scheduler struct {
 	lastLateSendAt                             time.Duration
 }
 
-// NewScheduler returns the schedule of an idle ledger with the configured interval. group is the result of FindGroup.
-func NewScheduler(interval time.Duration, group int) Scheduler {
+// NewScheduler returns the schedule of an idle ledger whose leader starts at now.
+func NewScheduler(config Config, now time.Duration) Scheduler {
 	return Scheduler{
-		baseInterval: interval, group: group, governor: newGovernor(group),
+		config: config, governor: newGovernor(config, now),
 		lastAdmittedAt: -Never, lastBlockAt: -Never, lastRegularAt: -Never, sends: sendHistory{dueAt: -Never},
 	}
 }
@@ -70,19 +79,18 @@ func (s *Scheduler) SetOrigin(origin time.Duration) { s.origin = origin }
 
 // GetInterval returns the time between ticks: from 0.8 to 4 times the configured one, in whole milliseconds.
 func (s *Scheduler) GetInterval() time.Duration {
-	return (s.baseInterval * levels[s.governor.level].percent / 100).Round(time.Millisecond)
+	return (s.config.Interval * levels[s.governor.level].percent / 100).Round(time.Millisecond)
 }
 
-// RecordApplyLag reports the time from a block's finality to the start of its Apply, and the leader's current load.
-func (s *Scheduler) RecordApplyLag(lag time.Duration, load actor.Load, now time.Duration) {
-	s.governor.addSample(lag, load, now)
-}
+// RecordApplyLag reports the time from a block's finality to the start of its Apply.
+func (s *Scheduler) RecordApplyLag(lag time.Duration) { s.governor.addLag(lag) }
 
 // RecordBlock reports that a block was closed, for its Interim deadline or else for its Regular one.
 func (s *Scheduler) RecordBlock(now time.Duration, isInterim bool) {
 	s.lastBlockAt = now
 	if !isInterim {
 		s.lastRegularAt = now
+		s.governor.advance(s.config.GetLoad, now)
 	}
 }
 
@@ -93,7 +101,7 @@ func (s *Scheduler) GetNextTick(earliest time.Duration) time.Duration {
 
 func (s *Scheduler) roundUp(earliest, period time.Duration) time.Duration {
 	earliest = max(earliest, s.lastRegularAt+minTickDistance)
-	return earliest + ((s.origin+GetPhase(s.group, s.GetInterval())-earliest)%period+period)%period
+	return earliest + ((s.origin+GetPhase(s.config.Group, s.GetInterval())-earliest)%period+period)%period
 }
 
 func (s *Scheduler) scaleInterval(percent time.Duration) time.Duration {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/actor"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -20,7 +21,7 @@ var sendTiming = statemachine.Timing{StartsMessages: true}
 
 // newBusyScheduler returns a scheduler that has closed a block with a send at firstTick.
 func newBusyScheduler() *Scheduler {
-	s := NewScheduler(testInterval, 0)
+	s := NewScheduler(Config{Interval: testInterval, GetLoad: func() actor.Load { return actor.Load{} }}, 0)
 	for _, tick := range []time.Duration{firstTick - testInterval, firstTick} {
 		s.AddTransaction(&sendTiming, 1, tick-time.Millisecond, testTime)
 		s.RecordBlock(tick, false)
