@@ -68,6 +68,8 @@ type node struct {
 	background    sync.WaitGroup
 	overhead      metrics.Overhead
 	loadMeter     loadmeter.Meter
+	// isLeader is set on a replica that led its ledger at its last block.
+	isLeader atomic.Bool
 	// newest is the registry with the highest revision that the process has seen.
 	newest atomic.Pointer[registry.Registry]
 	// newestSaved is closed when the attempt to save the revisions of newest has ended. It is nil if none was necessary.
@@ -193,7 +195,7 @@ func (n *node) runRole(ctx context.Context) error {
 	defer cancel()
 	limits := chooseResources(n.newest.Load(), n.process)
 	n.signatures = signature.NewVerifier(limits.signatureCacheSize)
-	n.background.Go(func() { followLoad(ctx, &n.loadMeter, limits.threadCount) })
+	n.background.Go(func() { n.followLoad(ctx, limits) })
 	n.background.Go(func() { manageMemory(ctx, limits.heapGrowthPercent) })
 	if n.process.Role == registry.RoleReplica {
 		return n.runReplica(ctx, limits)

@@ -109,7 +109,7 @@ func (n *node) openGateway(
 	}, store)
 }
 
-func (n *node) newReplica(env actor.Environment, record *registry.Ledger, disk storage.Disk) *ledger.Replica {
+func (n *node) newReplica(env actor.Environment, record *registry.Ledger, disk storage.Disk) (replica *ledger.Replica) {
 	current := n.newest.Load()
 	savedTime, awaitsClockSync := n.loadSavedTime()
 	return ledger.NewReplica(env, ledger.Config{
@@ -129,6 +129,8 @@ func (n *node) newReplica(env actor.Environment, record *registry.Ledger, disk s
 		GetHost:    func(name string) string { return n.newest.Load().GetProcess(name).Host },
 		FindOrigin: func(transaction []byte) (stage.Origin, bool) { return stage.FindOrigin(n.newest.Load(), transaction) },
 		OnBlock: func(machine statemachine.Machine) {
+			_, tickInterval := replica.GetNextTick()
+			n.isLeader.Store(tickInterval > 0)
 			n.observeRegistry(machine.(inspect.Gateway).GetRegistry())
 		},
 	})

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -13,15 +15,22 @@ type resources struct {
 	heapGrowthPercent  int
 	signatureCacheSize int
 	diskCacheBytes     int
+	// A thread that wakes preempts one with a longer time slice, and gets no larger share of the CPU. So the processes
+	// for which messages wait have shorter ones than the kernel's default, which 0 selects (journal/adaptive-ticks.md).
+	timeSlice, leaderTimeSlice time.Duration
 }
 
 var (
-	agentResources   = resources{threadCount: 1, heapGrowthPercent: 300, signatureCacheSize: 1 << 12}
+	agentResources = resources{
+		threadCount: 1, heapGrowthPercent: 300, signatureCacheSize: 1 << 12, timeSlice: 300 * time.Microsecond,
+	}
 	replicaResources = resources{
 		threadCount: 1, heapGrowthPercent: 100, signatureCacheSize: 1 << 14, diskCacheBytes: 8 << 20,
+		leaderTimeSlice: 400 * time.Microsecond,
 	}
 	hubResources = resources{
 		threadCount: 2, heapGrowthPercent: 100, signatureCacheSize: 1 << 16, diskCacheBytes: 32 << 20,
+		timeSlice: 500 * time.Microsecond, leaderTimeSlice: 200 * time.Microsecond,
 	}
 )
 

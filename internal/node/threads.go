@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/actor"
-	"github.com/fallowmere/hopgate/internal/loadmeter"
 	"github.com/fallowmere/hopgate/internal/timeutil"
 )
 
@@ -38,18 +37,27 @@ func (s *threadScaler) updateCount(load actor.Load, interval time.Duration) {
 	}
 }
 
-// followLoad runs the measurements of meter until ctx ends. It adapts GOMAXPROCS to them, unless the environment
-// variable of that name fixes it.
-func followLoad(ctx context.Context, meter *loadmeter.Meter, minCount int) {
-	isFixed := os.Getenv("GOMAXPROCS") != ""
+// followLoad measures the load until ctx ends. It adapts the time slice to the role, and GOMAXPROCS to the load
+// unless the environment variable of that name fixes it.
+func (n *node) followLoad(ctx context.Context, limits resources) {
+	isFixed, minCount := os.Getenv("GOMAXPROCS") != "", limits.threadCount
 	scaler := threadScaler{count: min(minCount, defaultThreadCount), minCount: minCount, maxCount: defaultThreadCount}
-	for meter.Measure(); ; scaler.updateCount(meter.GetLoad(), loadInterval) {
+	var currentSlice time.Duration
+	for n.loadMeter.Measure(); ; scaler.updateCount(n.loadMeter.GetLoad(), loadInterval) {
 		if !isFixed {
 			runtime.GOMAXPROCS(scaler.count)
+		}
+		slice := limits.timeSlice
+		if n.isLeader.Load() {
+			slice = limits.leaderTimeSlice
+		}
+		if slice != currentSlice {
+			currentSlice = slice
+			setTimeSlice(slice)
 		}
 		if !timeutil.Sleep(ctx, loadInterval) {
 			return
 		}
-		meter.Measure()
+		n.loadMeter.Measure()
 	}
 }
