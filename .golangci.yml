@@ -54,7 +54,7 @@ linters:
           deny:
             - { pkg: github.com/fallowmere/hopgate, desc: row 2 imports only rows 1 and 2 }
         row3:
-          files: ["!$test", "**/apps/**", "**/internal/{gateway,inspect,linkquery,linkstate,outcomelog,pacing,routing}/**", "!**/internal/gateway/gatewaytest/*.go"]
+          files: ["!$test", "**/apps/**", "**/internal/{congestion,gateway,inspect,linkquery,linkstate,outcomelog,pacing,routing}/**", "!**/internal/gateway/gatewaytest/*.go"]
           list-mode: lax
           allow:
             - github.com/fallowmere/hopgate/app$
@@ -63,6 +63,7 @@ linters:
             - github.com/fallowmere/hopgate/internal/actor$
             - github.com/fallowmere/hopgate/internal/arena
             - github.com/fallowmere/hopgate/internal/balance
+            - github.com/fallowmere/hopgate/internal/congestion
             - github.com/fallowmere/hopgate/internal/gateway
             - github.com/fallowmere/hopgate/internal/inspect
             - github.com/fallowmere/hopgate/internal/jsontree
@@ -200,7 +201,7 @@ linters:
             - { pkg: github.com/fallowmere/hopgate/protocol/protocoltest, desc: only tests import row 8 }
             - { pkg: github.com/fallowmere/hopgate/test/, desc: only tests import row 8 }
         pure:
-          files: ["!$test", "**/{app,event,ir,merkle,registry,signature}/*.go", "**/internal/{actor,arena,balance,jsontree,share,shorthash,stage,statemachine,wire}/*.go", "**/{proofjson,verifier}/*.go", "**/protocol/**", "**/apps/**", "**/internal/{gateway,inspect,linkquery,linkstate,outcomelog,pacing,routing}/**", "!**/internal/gateway/gatewaytest/*.go", "**/client/internal/ordering/*.go", "!**/internal/actor/*.go"]
+          files: ["!$test", "**/{app,event,ir,merkle,registry,signature}/*.go", "**/internal/{actor,arena,balance,jsontree,share,shorthash,stage,statemachine,wire}/*.go", "**/{proofjson,verifier}/*.go", "**/protocol/**", "**/apps/**", "**/internal/{congestion,gateway,inspect,linkquery,linkstate,outcomelog,pacing,routing}/**", "!**/internal/gateway/gatewaytest/*.go", "**/client/internal/ordering/*.go", "!**/internal/actor/*.go"]
           list-mode: lax
           deny:
             - { pkg: net, desc: rows 1 to 3 do no I/O }

@@ -52,7 +52,10 @@ func (e *replicaError) isOverloadRefusal() bool {
 
 func decodeError(detail *hopgatev1.Error) *replicaError {
 	return &replicaError{
-		cause:    &ir.Error{Code: ir.Code(detail.Code), Hop: int(detail.Hop), Detail: detail.Detail},
+		cause: &ir.Error{
+			Code: ir.Code(detail.Code), Hop: int(detail.Hop), Detail: detail.Detail,
+			RetryAfter: ir.Duration(detail.RetryAfterMs), RetryRate: detail.RetryRate,
+		},
 		leader:   detail.Leader,
 		answered: true,
 	}

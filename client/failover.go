@@ -101,6 +101,10 @@ func (c *connection) close(err error) *replicaError {
 
 // selectNext waits for a short backoff after the replica at index failed, and returns the index to try next.
 func (f *failover) selectNext(ctx context.Context, replicas replicaSet, index int, failure *replicaError) int {
+	if retryAfter := failure.cause.RetryAfter; retryAfter > 0 { // Only a leader names one.
+		timeutil.Sleep(ctx, retryAfter.Std())
+		return index
+	}
 	if failure.silent {
 		f.timeoutCount, f.timedOutAt = f.timeoutCount+1, time.Now()
 		replicas.endpoints[index].markSuspect(f.client.config.FailoverTimeout)

@@ -199,8 +199,10 @@ func (p *Producer) enqueue(ctx context.Context, accepted *operation) error {
 	if p.acceptedCount == p.finishedCount {
 		p.window.overload = nil // No answer would end it.
 	}
-	if refusal := p.window.overload; refusal != nil && p.options.RefuseWhenOverloaded && !p.closed {
-		return ir.Errorf(refusal.cause.Code, "the message was not sent: %s", refusal.cause.Detail)
+	if refusal := p.checkOverload(); refusal != nil && p.options.RefuseWhenOverloaded && !p.closed {
+		unsent := *refusal
+		unsent.Detail = "the message was not sent: " + refusal.Detail
+		return &unsent
 	}
 	for !p.closed && len(p.queue) > 0 && p.queueBytes+accepted.size > p.options.BufferBytes {
 		if p.options.RefuseWhenFull {

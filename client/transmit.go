@@ -27,7 +27,7 @@ func (p *Producer) hasFullBatch() bool {
 
 // takeBatch moves operations from the queue into a new transaction. Their channels must admit the first one.
 func (p *Producer) takeBatch(now time.Time) *transaction {
-	maxCount := min(len(p.queue), p.getMaxBatchLength())
+	maxCount := min(len(p.queue), p.getMaxBatchLength(), p.window.pace.getOperationCount(pacedBatchDuration, now))
 	batch := &transaction{ClientTransaction: ir.ClientTransaction{
 		Ledger: p.ledger, Sender: p.client.Name(), Operations: make([]ir.Operation, 0, maxCount),
 	}}
@@ -55,8 +55,9 @@ func (p *Producer) takeBatch(now time.Time) *transaction {
 func (p *Producer) selectTransmission(s *session) (*transaction, uint64, time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.failQueuedOperations()
 	now, w := time.Now(), &p.window
+	p.requeueRefused(now)
+	p.failQueuedOperations()
 	if delay := w.resumeAt.Sub(now); delay > 0 {
 		return nil, 0, delay
 	}
@@ -70,7 +71,7 @@ func (p *Producer) selectTransmission(s *session) (*transaction, uint64, time.Du
 		if delay := s.batches.getDelay(now, len(w.transactions) == 0); delay > 0 && !p.hasFullBatch() {
 			return nil, 0, delay
 		}
-		if delay := p.throttle.nextBatchAt.Sub(now); delay > 0 {
+		if delay := max(p.throttle.nextBatchAt.Sub(now), w.pace.nextBatchAt.Sub(now)); delay > 0 {
 			return nil, 0, delay
 		}
 		if !p.admitOperation(p.queue[0]) {
@@ -83,6 +84,7 @@ func (p *Producer) selectTransmission(s *session) (*transaction, uint64, time.Du
 		s.batches.recordBatch(now)
 		batch := p.takeBatch(now)
 		p.chargeSendRate(batch, now)
+		w.pace.recordBatch(len(batch.Operations), now)
 		w.push(batch)
 	}
 	selected := w.transactions[w.next]

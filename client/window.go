@@ -50,6 +50,7 @@ type window struct {
 	resendDelay time.Duration
 	// overload is the latest refusal for load since the last answer, or nil.
 	overload *replicaError
+	pace     pace
 }
 
 func (w *window) isFull() bool {
@@ -102,6 +103,7 @@ func (w *window) recordRefusal(refused *transaction, tag uint64, refusal *ir.Err
 	switch refusal.Code {
 	case ir.CodeOverloaded, ir.CodeRateLimited:
 		w.overload = &replicaError{cause: refusal, answered: true}
+		w.pace.recordRefusal(refusal, time.Now())
 		w.rewind(int(refused.Sequence - w.transactions[0].Sequence))
 	case ir.CodeSequenceGap, ir.CodeNotLeader:
 		w.rewind(0)
@@ -112,7 +114,7 @@ func (w *window) recordRefusal(refused *transaction, tag uint64, refusal *ir.Err
 		return
 	}
 	w.resendDelay = min(max(2*w.resendDelay, minResendDelay), maxResendDelay)
-	w.resumeAt = time.Now().Add(w.resendDelay)
+	w.resumeAt = time.Now().Add(max(w.resendDelay, refusal.RetryAfter.Std()))
 }
 
 // reset empties the window, starts a new producer ID and returns the removed transactions.
@@ -121,7 +123,7 @@ func (w *window) reset() []*transaction {
 	if w.producer.IsResending() {
 		producer = producer.MarkResending()
 	}
-	*w = window{producer: producer}
+	*w = window{producer: producer, pace: w.pace}
 	return removed
 }
 

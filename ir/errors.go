@@ -67,6 +67,10 @@ type Error struct {
 	// Hop is the 1-based hop that broke the rule, or 0 if the rule concerns no single hop.
 	Hop    int    `json:"hop,omitempty"`
 	Detail string `json:"detail"`
+	// RetryAfter, unless 0, is the time before which the ledger will refuse the same transaction again. RetryRate is the
+	// number of such operations per second that it then expects to admit from the client. No block stores them.
+	RetryAfter Duration `json:"retry_after_ms,omitempty"`
+	RetryRate  uint32   `json:"retry_rate,omitempty"`
 }
 
 // Errorf returns an Error with a formatted detail.

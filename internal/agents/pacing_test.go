@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/ledger/clientwire"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol/committee"
@@ -85,7 +84,7 @@ func TestBatchesBehindADelayedOneAreNotLogged(t *testing.T) {
 	}
 }
 
-func TestKnownIssueSourceSavesMoreThanItsPathCarries(t *testing.T) {
+func TestSourceSavesOnlyWhatItsPathCarries(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, committee.Name, 0)
 	var nextDeliveryAt time.Duration
@@ -100,7 +99,7 @@ func TestKnownIssueSourceSavesMoreThanItsPathCarries(t *testing.T) {
 		return isDue
 	}
 	f.send(time.Minute)
-	isUnlimited := f.savedCount == uint64(time.Minute/sendInterval)
-	knownissue.Expect(t, isUnlimited && f.getOverview(destination).Totals.Executed < f.savedCount/2,
-		"a source refuses nothing while its path is overloaded")
+	if executed := f.getOverview(destination).Totals.Executed; executed < f.savedCount*3/4 {
+		t.Errorf("%d of %d saved messages executed, expected at least three quarters", executed, f.savedCount)
+	}
 }

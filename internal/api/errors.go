@@ -62,6 +62,7 @@ func convertError(err *ir.Error, leader string) *hopgatev1.Error {
 	}
 	return &hopgatev1.Error{
 		Code: string(err.Code), Hop: uint32(err.Hop), Detail: truncateDetail(err.Detail), Leader: leader,
+		RetryAfterMs: uint32(min(err.RetryAfter, ir.Hour)), RetryRate: err.RetryRate,
 	}
 }
 

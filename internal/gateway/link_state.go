@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"github.com/fallowmere/hopgate/internal/congestion"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/linkstate"
 	"github.com/fallowmere/hopgate/ir"
@@ -25,6 +26,17 @@ func (g *Gateway) FindLastBatch(link ir.LinkID, height uint64) (sequence uint64)
 
 // ListLinkReports implements linkstate.Gateway.
 func (g *Gateway) ListLinkReports() []ir.LinkReport { return g.links.ListReports() }
+
+// GetArrivals implements linkstate.Gateway.
+func (g *Gateway) GetArrivals(link ir.LinkID, now ir.Time) congestion.Arrivals {
+	return g.admission.GetArrivals(link, now)
+}
+
+// GetLimits implements linkstate.Gateway.
+func (g *Gateway) GetLimits() *congestion.Table { return g.admission.GetLimits() }
+
+// GetQueueDelay implements linkstate.Gateway.
+func (g *Gateway) GetQueueDelay(link ir.LinkID) ir.Duration { return g.admission.GetQueueDelay(link) }
 
 func (g *Gateway) listAvoidedLinks(now ir.Time) (avoided []inspect.AvoidedLink) {
 	for _, report := range g.links.ListReports() {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/fallowmere/hopgate/internal/congestion"
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -14,21 +15,22 @@ import (
 
 const (
 	signerRole = "link advertisement"
-	// maxReportCount bounds the reports of one advertisement.
+	// maxReportCount bounds the reports, and the hints, of one advertisement.
 	maxReportCount = 4096
 	maxSequence    = ir.MaxTime
 )
 
-// advertisement is all the faults that one ledger sees on its own links, signed by one of its validators.
+// advertisement is all the faults that one ledger sees on its own links and its late queues, signed by one of its validators.
 type advertisement struct {
 	ledger ir.LedgerID
 	// epoch and then sequence order a ledger's advertisements, so new keys supersede any that stolen keys have signed.
 	epoch    uint32
 	sequence uint64
 	signer   int
-	// body has the encoded reports. It is decoded only if the advertisement is new.
+	// body has the encoded hints and reports. It is decoded only if the advertisement is new.
 	body      []byte
 	signature ir.Signature
+	hints     []congestion.Hint
 	reports   []ir.LinkReport
 	// serial is the value of database.serial after its insertion.
 	serial uint64
@@ -56,8 +58,12 @@ func (a *advertisement) computeDigest(network ir.Hash) ir.Hash {
 	return ir.HashForRole(signerRole, sha256.Sum256(a.appendSignedFields(network[:])))
 }
 
-// sign sets the body from the reports, and the signature.
+// sign sets the body from the hints and reports, and the signature.
 func (a *advertisement) sign(current *registry.Registry, keyring ir.Keyring) (err error) {
+	a.body = wire.AppendUint(a.body, len(a.hints))
+	for index := range a.hints {
+		a.body = a.hints[index].Append(a.body)
+	}
 	for index := range a.reports {
 		a.body = a.reports[index].Append(a.body)
 	}
@@ -74,7 +80,7 @@ func (a *advertisement) findEpoch(current *registry.Registry) *registry.Epoch {
 	return current.GetValidators(a.ledger).GetEpoch(a.epoch)
 }
 
-// verify checks the signature under epoch, and sets the reports from the body.
+// verify checks the signature under epoch, and sets the hints and reports from the body.
 func (a *advertisement) verify(network ir.Hash, epoch *registry.Epoch, signatures *signature.Verifier, now ir.Time) error {
 	if epoch.Revoked || now > cmp.Or(epoch.ValidUntil, ir.Never) || a.signer >= len(epoch.Keys) || !signatures.Verify(
 		signature.Check{Key: epoch.Keys[a.signer], Digest: a.computeDigest(network), Signature: a.signature}) {
@@ -83,6 +89,9 @@ func (a *advertisement) verify(network ir.Hash, epoch *registry.Epoch, signature
 	}
 	a.body = slices.Clone(a.body) // The frame has other advertisements too.
 	reader := wire.NewReader(a.body)
+	for range reader.Bounded(maxReportCount) {
+		a.hints = append(a.hints, congestion.ReadHint(reader, a.ledger))
+	}
 	for reader.Remaining() > 0 && reader.Err() == nil {
 		report := *ir.ReadLinkReport(reader)
 		if count := len(a.reports); report.Reporter != a.ledger || report.Fault == 0 || count == maxReportCount ||

@@ -1,14 +1,16 @@
-// Package linkstate tells every ledger which links have a fault.
+// Package linkstate tells every ledger which links have a fault, and which queues are late.
 //
 // The leaders of neighbouring ledgers exchange heartbeats with their progress on the links between them. From those a
 // leader decides the faults of its own links, and signs them as one advertisement. Advertisements are flooded over the
 // heartbeats. Each leader logs, as ir.LinkReports, the difference between them and its ledger's table of links.
+// An advertisement also has hints for package congestion, which are not logged.
 //
 // Nothing here is replicated or stored: a new leader gets the advertisements from its neighbours.
 package linkstate
 
 import (
 	"github.com/fallowmere/hopgate/internal/actor"
+	"github.com/fallowmere/hopgate/internal/congestion"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -22,6 +24,8 @@ type Replica interface {
 	GetLeadership() (leader string, isLeading bool)
 	// GetTime returns a leader's current block time.
 	GetTime() ir.Time
+	// GetLags returns how late a leader commits and applies blocks.
+	GetLags() (commit, apply statemachine.Lag)
 	// Inspect calls visit with the machine, which is a Gateway, or with nil.
 	Inspect(visit func(machine statemachine.Machine)) (isComplete bool)
 	// Include adds a leader's own transaction to its next block, and reports whether it could.
@@ -41,6 +45,12 @@ type Gateway interface {
 	FindLastBatch(link ir.LinkID, height uint64) (sequence uint64)
 	// ListLinkReports returns the last applied report of each link and reporter, if it has a fault.
 	ListLinkReports() []ir.LinkReport
+	// GetArrivals returns the recent load of a link out of the ledger, or with link 0 that of the ledger.
+	GetArrivals(link ir.LinkID, now ir.Time) congestion.Arrivals
+	// GetLimits returns the table by which the leader refuses sends.
+	GetLimits() *congestion.Table
+	// GetQueueDelay returns how late any link of the network or its receiver is, or 0 below congestion.MinDelay.
+	GetQueueDelay(link ir.LinkID) ir.Duration
 }
 
 // Config configures a Monitor.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/actor"
 	"github.com/fallowmere/hopgate/internal/actor/actortest"
+	"github.com/fallowmere/hopgate/internal/congestion"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/ir"
@@ -25,19 +26,24 @@ type fixture struct {
 	world    *actortest.World
 	monitor  *Monitor
 	included []ir.LinkReport
+	limits   congestion.Table
 }
 
-func (*fixture) Start()                                         {}
-func (*fixture) Receive(string, []byte)                         {}
-func (*fixture) Disconnect(string)                              {}
-func (*fixture) GetLeadership() (string, bool)                  { return "", true }
-func (*fixture) GetTime() ir.Time                               { return 1000 }
-func (*fixture) CheckRollback() *ir.Error                       { return nil }
-func (*fixture) GetInboundProgress(ir.LinkID, ir.Time) Progress { return Progress{} }
-func (*fixture) GetNextBatchTime(ir.LinkID, uint64) ir.Time     { return 0 }
-func (*fixture) FindLastBatch(ir.LinkID, uint64) uint64         { return 0 }
-func (*fixture) ListLinkReports() []ir.LinkReport               { return nil }
-func (f *fixture) GetRegistry() *registry.Registry              { return f.Registry }
+func (*fixture) Start()                                                 {}
+func (*fixture) Receive(string, []byte)                                 {}
+func (*fixture) Disconnect(string)                                      {}
+func (*fixture) GetLeadership() (string, bool)                          { return "", true }
+func (*fixture) GetTime() ir.Time                                       { return 1000 }
+func (*fixture) CheckRollback() *ir.Error                               { return nil }
+func (*fixture) GetInboundProgress(ir.LinkID, ir.Time) Progress         { return Progress{} }
+func (*fixture) GetNextBatchTime(ir.LinkID, uint64) ir.Time             { return 0 }
+func (*fixture) FindLastBatch(ir.LinkID, uint64) uint64                 { return 0 }
+func (*fixture) ListLinkReports() []ir.LinkReport                       { return nil }
+func (*fixture) GetLags() (_, _ statemachine.Lag)                       { return }
+func (*fixture) GetQueueDelay(ir.LinkID) ir.Duration                    { return 0 }
+func (*fixture) GetArrivals(ir.LinkID, ir.Time) (_ congestion.Arrivals) { return }
+func (f *fixture) GetLimits() *congestion.Table                         { return &f.limits }
+func (f *fixture) GetRegistry() *registry.Registry                      { return f.Registry }
 
 func (f *fixture) Inspect(visit func(statemachine.Machine)) bool {
 	visit(f)

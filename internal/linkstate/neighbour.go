@@ -36,6 +36,8 @@ type outboundLink struct {
 	sample    sample
 	hasSample bool
 	detector  detector
+	// hinted is the sample of the last measureQueues.
+	hinted sample
 }
 
 func findNeighbour(neighbours []*neighbour, ledger ir.LedgerID) *neighbour {
@@ -179,6 +181,7 @@ func (s *session) acceptAdvertisements(received []*advertisement) (isComplete bo
 			err = invalid
 		} else {
 			s.database.insert(candidate)
+			s.acceptHints(candidate)
 			s.scheduleFlush()
 		}
 	}

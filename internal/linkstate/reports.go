@@ -60,29 +60,30 @@ func (s *session) getHeldSince(link *outboundLink) ir.Time {
 	return cmp.Or(s.gateway.GetNextBatchTime(link.id, link.sample[queue].position), finalTime)
 }
 
-// advertiseFaults signs a new advertisement if the database's differs from this leader's view. A new leader waits for
+// advertiseState signs a new advertisement if the database's differs from this leader's view. A new leader waits for
 // firstAdvertisementTickCount, because the absence of a fault is no evidence before.
-func (s *session) advertiseFaults() {
+func (s *session) advertiseState() (isSigned bool) {
 	config := &s.monitor.config
 	previous := s.database.byLedger[config.Ledger]
 	next := &advertisement{
 		ledger: config.Ledger, epoch: s.registry.GetValidators(config.Ledger).Active, sequence: uint64(s.now),
-		signer: s.findMember(config.Ledger, s.monitor.env.Name()), reports: s.listOwnReports(previous),
+		signer: s.findMember(config.Ledger, s.monitor.env.Name()), reports: s.listOwnReports(previous), hints: s.hints,
 	}
 	if previous != nil && previous.epoch == next.epoch {
-		if slices.Equal(previous.reports, next.reports) {
-			return
+		if slices.Equal(previous.reports, next.reports) && slices.Equal(previous.hints, next.hints) {
+			return false
 		}
 		next.sequence = min(max(next.sequence, previous.sequence+1), maxSequence)
 	}
 	if s.tickCount < firstAdvertisementTickCount || !s.database.isNew(next) {
-		return
+		return false
 	}
 	if next.sign(s.registry, config.Keyring) != nil {
-		return // The replica logs that it lacks its key.
+		return false // The replica logs that it lacks its key.
 	}
 	s.database.insert(next)
 	s.logChanges(previous, next)
+	return true
 }
 
 func (s *session) logChanges(previous, next *advertisement) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/congestion"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -35,6 +36,12 @@ type session struct {
 	database  database
 	// logged has this session's last report per link and reporter. No later one can be in the log.
 	logged map[reportKey]ir.LinkReport
+
+	// hints has the last measurement of each of this ledger's queues that is late.
+	hints []congestion.Hint
+	// measuredAt, commitPosition and applyPosition are those of the last measureQueues.
+	measuredAt                    ir.Time
+	commitPosition, applyPosition uint64
 
 	nextFlushAt time.Duration
 	isFlushDue  bool
@@ -100,12 +107,14 @@ func (s *session) handleTick() {
 		return
 	}
 	s.monitor.env.After(tickInterval, s.handleTick)
+	s.scheduleHintTick()
 	s.runEvent(func() {
 		s.tickCount++
 		for _, peer := range s.neighbours {
 			peer.countTick()
 		}
-		s.advertiseFaults()
+		s.measureQueues()
+		s.advertiseState()
 		s.logReports()
 		for _, peer := range s.neighbours {
 			s.sendHeartbeat(peer, peer.acknowledgedSerial)

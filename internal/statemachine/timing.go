@@ -22,3 +22,10 @@ type Timing struct {
 	// hops ahead would have arrived without any overhead since its source's block.
 	FloorTimes [ir.MaxHops]ir.Time
 }
+
+// Lag is how late a leader is with one stage of its blocks.
+type Lag struct {
+	Delay ir.Duration
+	// Position grows whenever a block finishes the stage.
+	Position uint64
+}

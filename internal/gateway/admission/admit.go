@@ -27,6 +27,8 @@ type Parts struct {
 	Producers *producers.Table
 	Revisions *revisions.Log
 	Witness   *witness.Evidence
+	// PredictPath is source.Source.PredictPath.
+	PredictPath func(client string, send *ir.Send) ir.Path
 }
 
 // Controller decides which transactions enter a leader's blocks.
@@ -53,6 +55,7 @@ type pendingView struct {
 	// producers maps a producer's key to its last admitted sequence.
 	producers map[string]uint64
 	clients   clientAdmission
+	queues    queueView
 	// registry has the admitted revisions, or is nil. fenceTerm is that of the last admitted fence.
 	registry     *registry.Registry
 	fenceTerm    registry.Term

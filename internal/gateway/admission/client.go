@@ -33,7 +33,7 @@ func (c *Controller) checkClientLoad(client string, now ir.Time) *ir.Error {
 	return nil
 }
 
-// admitClientTransaction adds transaction to the view. It skips the check of the key's time if it isInLog.
+// admitClientTransaction adds transaction to the view. It skips the checks of the key's time and of queues if it isInLog.
 func (c *Controller) admitClientTransaction(
 	transaction *ir.ClientTransaction, work int, now ir.Time, isInLog bool,
 ) *ir.Error {
@@ -50,6 +50,11 @@ func (c *Controller) admitClientTransaction(
 	}
 	if transaction.Sequence > last && !isInLog && !c.parts.Block.HasRulesV4() {
 		if err := restore.CheckKeyTime(transaction, now); err != nil {
+			return err
+		}
+	}
+	if transaction.Sequence > last && !isInLog {
+		if err := c.admitLoads(transaction, now); err != nil {
 			return err
 		}
 	}

@@ -113,6 +113,7 @@ func (c *Controller) admitDelivery(delivery *ir.Delivery, now ir.Time) (_ statem
 		link.packetBudget.Add(-int64(max(len(bundle.Packets), 1)))
 	}
 	c.chargeSampledForgeries(delivery, &bundle, now)
+	c.meterPackets(bundle.Packets, now)
 	link.addBatch(delivery.Sequence)
 	return c.getBatchTiming(delivery, &bundle), producers.EstimateWork(len(delivery.Body), len(bundle.Packets))
 }

@@ -67,6 +67,7 @@ type Source struct {
 	sentIDs     arena.Arena[ir.MessageID]
 	sentDigests arena.Arena[ir.Hash]
 	bottlenecks bottleneckCache
+	predictions pathCache
 }
 
 // Open returns the Source of state, and makes it the sender of host. groupsV3 must have no stream yet.

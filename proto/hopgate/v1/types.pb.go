@@ -30,7 +30,11 @@ type Error struct {
 	Hop    uint32 `protobuf:"varint,2,opt,name=hop,proto3" json:"hop,omitempty"`
 	Detail string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
 	// With the code not_leader: the leader's process name, if it is known.
-	Leader        string `protobuf:"bytes,4,opt,name=leader,proto3" json:"leader,omitempty"`
+	Leader string `protobuf:"bytes,4,opt,name=leader,proto3" json:"leader,omitempty"`
+	// With the code overloaded or rate_limited, unless 0: the time before which the same transaction is refused again.
+	RetryAfterMs uint32 `protobuf:"varint,5,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	// With retry_after_ms: how many operations like this transaction's the ledger expects to admit per second from the client.
+	RetryRate     uint32 `protobuf:"varint,6,opt,name=retry_rate,json=retryRate,proto3" json:"retry_rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -91,6 +95,20 @@ func (x *Error) GetLeader() string {
 		return x.Leader
 	}
 	return ""
+}
+
+func (x *Error) GetRetryAfterMs() uint32 {
+	if x != nil {
+		return x.RetryAfterMs
+	}
+	return 0
+}
+
+func (x *Error) GetRetryRate() uint32 {
+	if x != nil {
+		return x.RetryRate
+	}
+	return 0
 }
 
 // Link is one direction of a link.
@@ -1806,12 +1824,15 @@ var File_hopgate_v1_types_proto protoreflect.FileDescriptor
 const file_hopgate_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"\x16hopgate/v1/types.proto\x12\n" +
-	"hopgate.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"]\n" +
+	"hopgate.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa2\x01\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x10\n" +
 	"\x03hop\x18\x02 \x01(\rR\x03hop\x12\x16\n" +
 	"\x06detail\x18\x03 \x01(\tR\x06detail\x12\x16\n" +
-	"\x06leader\x18\x04 \x01(\tR\x06leader\"v\n" +
+	"\x06leader\x18\x04 \x01(\tR\x06leader\x12$\n" +
+	"\x0eretry_after_ms\x18\x05 \x01(\rR\fretryAfterMs\x12\x1d\n" +
+	"\n" +
+	"retry_rate\x18\x06 \x01(\rR\tretryRate\"v\n" +
 	"\x04Link\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +

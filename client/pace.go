@@ -1,0 +1,91 @@
+package client
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// A ledger refuses a whole transaction whose client is over its share of a queue ahead, and names the rate that it expects
+// to admit. The producer then sends small transactions at that rate. The functions of this file need Producer.mutex.
+
+const (
+	// pacedBatchDuration is the time's worth of operations in one transaction. A larger one would be a burst in that queue.
+	pacedBatchDuration = 100 * time.Millisecond
+	// maxPacedQueueDuration is the time's worth of operations that a producer with RefuseWhenOverloaded accepts.
+	maxPacedQueueDuration = 2 * pacedBatchDuration
+	// Without another refusal the rate doubles every paceDoublingTime, and ends after paceTimeout.
+	paceDoublingTime, paceTimeout = time.Second, 15 * time.Second
+)
+
+// pace is a producer's rate after a refusal with a RetryRate.
+type pace struct {
+	refusal     *ir.Error
+	refusedAt   time.Time
+	nextBatchAt time.Time
+}
+
+func (p *pace) recordRefusal(refusal *ir.Error, now time.Time) {
+	if refusal.RetryRate > 0 {
+		*p = pace{refusal: refusal, refusedAt: now}
+	}
+}
+
+func (p *pace) isActive(now time.Time) bool {
+	return p.refusal != nil && now.Sub(p.refusedAt) < paceTimeout
+}
+
+// getRate returns the operations per second of an active pace.
+func (p *pace) getRate(now time.Time) float64 {
+	return float64(p.refusal.RetryRate) * math.Exp2(float64(now.Sub(p.refusedAt))/float64(paceDoublingTime))
+}
+
+// getOperationCount returns how many operations the rate allows in duration, and at least one.
+func (p *pace) getOperationCount(duration time.Duration, now time.Time) int {
+	if !p.isActive(now) {
+		return math.MaxInt
+	}
+	return int(min(math.Ceil(p.getRate(now)*duration.Seconds()), math.MaxInt32))
+}
+
+func (p *pace) recordBatch(operationCount int, now time.Time) {
+	if p.isActive(now) {
+		p.nextBatchAt = now.Add(time.Duration(float64(operationCount) / p.getRate(now) * float64(time.Second)))
+	}
+}
+
+// requeueRefused returns the last transactions to the queue if the ledger has refused every transmission of them, so
+// that the pace divides their operations again. Their sequences are then used again. That of a key names one transaction.
+func (p *Producer) requeueRefused(now time.Time) {
+	w := &p.window
+	if !w.pace.isActive(now) || p.isResubmission || p.options.keyProducer != (ir.ProducerID{}) {
+		return
+	}
+	first := len(w.transactions)
+	for first > w.next && w.transactions[first-1].isExcluded() && w.transactions[first-1].refusal == nil {
+		first--
+	}
+	if first == len(w.transactions) {
+		return
+	}
+	var requeued []*operation
+	for _, refused := range w.transactions[first:] {
+		requeued = append(requeued, refused.operations...)
+		w.lastSequence, w.bytes, p.queueBytes = w.lastSequence-1, w.bytes-refused.size, p.queueBytes+refused.size
+	}
+	p.queue, w.transactions = append(requeued, p.queue...), slices.Delete(w.transactions, first, len(w.transactions))
+}
+
+// checkOverload returns the refusal with which a producer with RefuseWhenOverloaded fails a send, or nil.
+func (p *Producer) checkOverload() *ir.Error {
+	w := &p.window
+	if w.overload != nil && w.overload.cause.RetryRate == 0 {
+		return w.overload.cause
+	}
+	if w.pace.refusal != nil && len(p.queue) >= w.pace.getOperationCount(maxPacedQueueDuration, time.Now()) {
+		return w.pace.refusal
+	}
+	return nil
+}

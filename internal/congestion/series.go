@@ -1,0 +1,76 @@
+package congestion
+
+import (
+	"sort"
+
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// historyResolution is the interval between the points of an admittedHistory.
+const historyResolution ir.Duration = 50
+
+type point struct {
+	time  ir.Time
+	value float64
+}
+
+// series is ordered by time.
+type series []point
+
+// getSince returns the points at or after start.
+func (s series) getSince(start ir.Time) series {
+	return s[sort.Search(len(s), func(index int) bool { return s[index].time >= start }):]
+}
+
+func (s series) getLast() point { return s[len(s)-1] }
+
+// computeSlope returns the change per second of the least-squares line, or 0 without two times.
+func (s series) computeSlope() float64 {
+	var meanTime, meanValue, covariance, variance float64
+	for _, p := range s {
+		meanTime += toSeconds(p.time.Sub(s[0].time)) / float64(len(s))
+		meanValue += p.value / float64(len(s))
+	}
+	for _, p := range s {
+		offset := toSeconds(p.time.Sub(s[0].time)) - meanTime
+		covariance, variance = covariance+offset*(p.value-meanValue), variance+offset*offset
+	}
+	if variance == 0 {
+		return 0
+	}
+	return covariance / variance
+}
+
+// admittedHistory is the cost that a source has admitted towards one queue.
+type admittedHistory struct {
+	// totals has the value of total before the admissions from each point's time on. The first is the start of the record.
+	totals series
+	total  float64
+}
+
+func (h *admittedHistory) addCost(cost float64, now ir.Time) {
+	if len(h.totals) == 0 || now.Sub(h.totals.getLast().time) >= historyResolution {
+		h.totals = append(h.totals, point{now, h.total})
+	}
+	h.total += cost
+}
+
+func (h *admittedHistory) getTotalAt(time ir.Time) float64 {
+	if later := h.totals.getSince(time); len(later) > 0 {
+		return later[0].value
+	}
+	return h.total
+}
+
+// getRate returns the cost per second of the duration before end. An interval before the start of the record is moved to
+// that start, and cut at now.
+func (h *admittedHistory) getRate(end ir.Time, duration ir.Duration, now ir.Time) float64 {
+	start := max(end.Add(-duration), h.totals[0].time)
+	end = min(start.Add(duration), now)
+	return (h.getTotalAt(end) - h.getTotalAt(start)) / toSeconds(max(end.Sub(start), historyResolution))
+}
+
+// getCostSince returns the cost from start on. earlierRate stands for the time before the record.
+func (h *admittedHistory) getCostSince(start ir.Time, earlierRate float64) float64 {
+	return h.total - h.getTotalAt(start) + earlierRate*toSeconds(max(h.totals[0].time.Sub(start), 0))
+}

@@ -1,0 +1,146 @@
+package congestion
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/fallowmere/hopgate/ir"
+)
+
+const (
+	// MaxReach is the longest time to a queue at which a limit still has a timely effect. A challenge window exceeds it.
+	MaxReach = 30 * ir.Second
+	// rateLimitFraction leaves a part of a link's rate_limit to acknowledgements and resends.
+	rateLimitFraction = 15.0 / 16
+)
+
+// Load is what a transaction adds to a queue.
+type Load struct {
+	Queue
+	// Cost is a sum of GetCost, or with KindRateLimit a count of messages.
+	Cost float64
+	// Reach is the time from the admission to the queue.
+	Reach ir.Duration
+	// RateLimit is set with KindRateLimit.
+	RateLimit uint32
+}
+
+// Refusal says why a transaction must wait.
+type Refusal struct {
+	Queue
+	Delay, RetryAfter ir.Duration
+	// Rate is the client's part of the limit, and Cost the transaction's.
+	Rate, Cost float64
+}
+
+// Status is what a source knows of a queue that is late or limited.
+type Status struct {
+	Queue
+	Delay ir.Duration
+	// Rate is the source's limit, or 0 if it has refused nothing for the queue in the last seconds.
+	Rate float64
+}
+
+// Table is a leader's limits. The zero value has none.
+type Table struct {
+	limiters map[Queue]*limiter
+	// now is the time of the last Advance.
+	now ir.Time
+}
+
+// IsEmpty reports whether no queue has a limit or a recent hint.
+func (t *Table) IsEmpty() bool { return len(t.limiters) == 0 }
+
+// HasQueue reports whether queue has a limit or a recent hint.
+func (t *Table) HasQueue(queue Queue) bool { return t.limiters[queue] != nil }
+
+func (t *Table) openLimiter(queue Queue, now ir.Time) *limiter {
+	if t.limiters[queue] == nil {
+		if t.limiters == nil {
+			t.limiters = map[Queue]*limiter{}
+		}
+		t.limiters[queue] = &limiter{}
+		t.limiters[queue].admitted.addCost(0, now)
+	}
+	return t.limiters[queue]
+}
+
+// AddHint adapts the limit of the hint's queue. It ignores a repeat.
+func (t *Table) AddHint(hint Hint, now ir.Time) {
+	if l := t.openLimiter(hint.Queue, now); l.hint.Time != hint.Time {
+		l.addHint(hint, now)
+	}
+}
+
+// Advance must be called a few times per second.
+func (t *Table) Advance(now ir.Time) {
+	t.now = now
+	maps.DeleteFunc(t.limiters, func(_ Queue, l *limiter) bool { return !l.advance(now) })
+}
+
+// GetDelay returns the delay of queue, or 0 without a recent hint.
+func (t *Table) GetDelay(queue Queue) ir.Duration {
+	if l := t.limiters[queue]; l != nil && t.now.Sub(l.hintedAt) <= quietTimeout {
+		return l.hint.Delay
+	}
+	return 0
+}
+
+// findLimiter returns the limiter that applies to load, or nil.
+func (t *Table) findLimiter(load Load, now ir.Time) *limiter {
+	if load.Kind == KindRateLimit {
+		l := t.openLimiter(load.Queue, now)
+		l.rate = rateLimitFraction * float64(load.RateLimit)
+		return l
+	}
+	return t.limiters[load.Queue]
+}
+
+// Check returns the longest wait of client for any of loads, or nil.
+func (t *Table) Check(client string, loads []Load, now ir.Time) (refusal *Refusal) {
+	for _, load := range loads {
+		l := t.findLimiter(load, now)
+		if l == nil || l.rate == 0 {
+			continue
+		}
+		wait, rate := l.debts.getWait(client, l.rate, now)
+		if wait == 0 {
+			continue
+		}
+		l.refusedAt = now
+		if retryAfter := ir.Duration(math.Ceil(wait * float64(ir.Second))); refusal == nil || retryAfter > refusal.RetryAfter {
+			refusal = &Refusal{
+				Queue: load.Queue, Delay: t.GetDelay(load.Queue), RetryAfter: retryAfter, Rate: rate, Cost: load.Cost,
+			}
+		}
+	}
+	return refusal
+}
+
+// Charge counts the loads of an admitted transaction of client.
+func (t *Table) Charge(client string, loads []Load, now ir.Time) {
+	for _, load := range loads {
+		if l := t.findLimiter(load, now); l != nil {
+			l.addLoad(client, load, now)
+		}
+	}
+}
+
+// ListQueues returns the queues for which the source refuses transactions, and those that are late enough for a limit.
+func (t *Table) ListQueues() (statuses []Status) {
+	for queue, l := range t.limiters {
+		status := Status{Queue: queue, Delay: t.GetDelay(queue)}
+		if t.now.Sub(l.refusedAt) < releaseTimeout {
+			status.Rate = l.rate
+		}
+		if status.Rate > 0 || toSeconds(status.Delay) >= onsetDelay {
+			statuses = append(statuses, status)
+		}
+	}
+	slices.SortFunc(statuses, func(a, b Status) int {
+		return cmp.Or(cmp.Compare(a.Ledger, b.Ledger), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Link, b.Link))
+	})
+	return statuses
+}

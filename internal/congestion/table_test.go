@@ -1,0 +1,119 @@
+package congestion
+
+import (
+	"math"
+	"testing"
+
+	"github.com/fallowmere/hopgate/ir"
+)
+
+func expectAtLeast(t *testing.T, name string, actual, limit float64) {
+	t.Helper()
+	if !(actual >= limit) {
+		t.Errorf("%s is %.2f, expected at least %.2f", name, actual, limit)
+	}
+}
+
+func expectAtMost(t *testing.T, name string, actual, limit float64) {
+	t.Helper()
+	if !(actual <= limit) {
+		t.Errorf("%s is %.2f, expected at most %.2f", name, actual, limit)
+	}
+}
+
+func TestTwiceTheCapacityKeepsThroughputAndBoundsTheDelay(t *testing.T) {
+	const capacity, start, end = 30_000, 15, 75
+	for name, test := range map[string]struct {
+		queueCount int
+		extraDelay float64
+	}{"one hub": {1, 0}, "one disk behind 20 queues": {20, 0}, "a machine that adds 1 s": {20, 1}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newModel(1)
+			server := m.addServer(test.queueCount, newConstant(capacity))
+			server.getExtraDelay = newStep(0, test.extraDelay, start, end)
+			m.addReferenceSources(server, newStep(capacity/2, 2*capacity, start, end))
+			m.run((end + 25) * ir.Second)
+			rate, p99 := m.measureService(nil, start+2, end)
+			expectAtLeast(t, "the throughput", rate, 0.85*capacity)
+			expectAtMost(t, "the p99 wait", p99, 3)
+			expectAtMost(t, "the last refusal", m.findLastRefusal(), end+15)
+		})
+	}
+}
+
+func TestNoQueueThatGrowsMeansNoRefusal(t *testing.T) {
+	for name, test := range map[string]struct{ getRate, getCapacity, getExtraDelay func(float64) float64 }{
+		"a tenfold step":      {newStep(3000, 30_000, 10, 60), newConstant(40_000), nil},
+		"a stall of 2 s":      {newConstant(30_000), newStep(60_000, 0, 15, 17), nil},
+		"an outage of 15 s":   {newConstant(30_000), newStep(60_000, 0, 10, 25), nil},
+		"a delay below onset": {newConstant(30_000), newConstant(40_000), newStep(0, 0.45, 10, 60)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newModel(1)
+			server := m.addServer(5, test.getCapacity)
+			server.getExtraDelay = test.getExtraDelay
+			m.addReferenceSources(server, test.getRate)
+			m.run(45 * ir.Second)
+			expectAtMost(t, "the last refusal", m.findLastRefusal(), 0)
+		})
+	}
+}
+
+func TestLimitThatDoesNotReduceTheDelayIsUndone(t *testing.T) {
+	for _, delay := range []float64{1, 1.5, 10} {
+		m := newModel(1)
+		server := m.addServer(5, newConstant(40_000))
+		server.getExtraDelay = func(second float64) float64 { return min(max(second-10, 0)/2, delay) }
+		m.addReferenceSources(server, newConstant(30_000))
+		m.run(90 * ir.Second)
+		rate, _ := m.measureService(nil, 40+2*delay, 90)
+		expectAtLeast(t, "the throughput", rate, 0.95*30_000)
+		expectAtLeast(t, "the last refusal", m.findLastRefusal(), 10)
+		expectAtMost(t, "the last refusal", m.findLastRefusal(), 80)
+	}
+}
+
+func TestClientsWithinTheirShareAreNeverRefused(t *testing.T) {
+	const capacity = 10_000
+	m := newModel(1)
+	server, source := m.addServer(1, newConstant(capacity)), m.addSource(500)
+	heavy := m.addClient(source, server, newStep(0, 3*capacity, 10, 90))
+	lights := []*modelClient{
+		m.addClient(source, server, newConstant(200)), m.addClient(m.addSource(2000), server, newConstant(1500)),
+	}
+	m.run(90 * ir.Second)
+	expectAtLeast(t, "the heavy client's refusal count", float64(len(heavy.refused)), 1)
+	for _, light := range lights {
+		expectAtMost(t, "a light client's refusal count", float64(len(light.refused)), 0)
+		_, p99 := m.measureService(light, 30, 90)
+		expectAtMost(t, "a light client's p99 wait", p99, 1.5)
+	}
+}
+
+func TestLimitedClientsAndSourcesConvergeToEqualRates(t *testing.T) {
+	const capacity = 12_000
+	m := newModel(1)
+	server, shared := m.addServer(1, newConstant(capacity)), m.addSource(500)
+	first, second := m.addClient(shared, server, newConstant(20_000)), m.addClient(shared, server, newConstant(5000))
+	late := m.addClient(m.addSource(2000), server, newStep(0, 9000, 30, 150))
+	m.run(150 * ir.Second)
+	for client, expected := range map[*modelClient]float64{first: capacity / 4, second: capacity / 4, late: capacity / 2} {
+		rate, _ := m.measureService(client, 100, 150)
+		expectAtMost(t, "the relative error of a rate", math.Abs(rate/expected-1), 0.25)
+	}
+}
+
+func TestIndependentQueuesHaveIndependentLimits(t *testing.T) {
+	m := newModel(1)
+	source := m.addSource(500)
+	slow := m.addClient(source, m.addServer(1, newConstant(50)), newConstant(100))
+	fast := m.addClient(source, m.addServer(1, newConstant(10_000)), newConstant(20_000))
+	m.run(90 * ir.Second)
+	for client, capacity := range map[*modelClient]float64{slow: 50, fast: 10_000} {
+		rate, p99 := m.measureService(client, 20, 90)
+		expectAtLeast(t, "the throughput", rate, 0.85*capacity)
+		expectAtMost(t, "the p99 wait", p99, 5)
+	}
+}

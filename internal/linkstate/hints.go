@@ -1,0 +1,78 @@
+package linkstate
+
+import (
+	"github.com/fallowmere/hopgate/internal/congestion"
+	"github.com/fallowmere/hopgate/internal/statemachine"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// scheduleHintTick measures the queues again halfway between two ticks.
+func (s *session) scheduleHintTick() {
+	s.monitor.env.After(tickInterval/2, func() {
+		s.runEvent(func() {
+			if s.measureQueues(); s.advertiseState() {
+				s.scheduleFlush()
+			}
+		})
+	})
+}
+
+// measureQueues sets s.hints. A link that is stopped has an outage, and no hint.
+func (s *session) measureQueues() {
+	self, limits := s.monitor.config.Ledger, s.gateway.GetLimits()
+	previous := s.hints
+	s.hints = nil
+	addHint := func(hint congestion.Hint) {
+		if hint.Delay >= congestion.MinDelay && len(s.hints) < maxReportCount {
+			hint.Ledger, hint.Arrivals = self, s.gateway.GetArrivals(hint.Link, s.now)
+			s.hints = append(s.hints, hint)
+			limits.AddHint(hint, s.now)
+		}
+	}
+	addLag := func(kind congestion.Kind, lag statemachine.Lag, position *uint64) {
+		addHint(congestion.Hint{Queue: congestion.Queue{Kind: kind}, Time: s.now, Delay: lag.Delay, IsBlocked: lag.Position == *position})
+		*position = lag.Position
+	}
+	commit, apply := s.monitor.GetLags()
+	addLag(congestion.KindCommit, commit, &s.commitPosition)
+	addLag(congestion.KindApply, apply, &s.applyPosition)
+	for _, peer := range s.neighbours {
+		for _, link := range peer.links {
+			switch {
+			case link.detector.fault.IsStopped():
+			case peer.heardAt > s.measuredAt:
+				for queue, kind := range [queueCount]congestion.Kind{deliveryQueue: congestion.KindLink, claimQueue: congestion.KindClaim} {
+					addHint(congestion.Hint{
+						Queue: congestion.Queue{Kind: kind, Link: link.id}, Time: peer.heardAt, Delay: link.sample[queue].delay,
+						IsBlocked: link.sample[queue].position == link.hinted[queue].position,
+					})
+				}
+				link.hinted = link.sample
+			case peer.silentTickCount < searchTickCount:
+				s.hints = appendLinkHints(s.hints, previous, link.id)
+			}
+		}
+	}
+	s.measuredAt = s.now
+	limits.Advance(s.now)
+}
+
+// appendLinkHints repeats the hints of link in previous.
+func appendLinkHints(hints, previous []congestion.Hint, link ir.LinkID) []congestion.Hint {
+	for _, hint := range previous {
+		if hint.Link == link {
+			hints = append(hints, hint)
+		}
+	}
+	return hints
+}
+
+// acceptHints passes on another ledger's hints about its own queues.
+func (s *session) acceptHints(advertised *advertisement) {
+	for _, hint := range advertised.hints {
+		profile := s.registry.GetProfile(hint.Link)
+		if hint.Ledger != s.monitor.config.Ledger && (hint.Link == 0 || profile != nil && profile.From.ID == hint.Ledger) {
+			s.gateway.GetLimits().AddHint(hint, s.now)
+		}
+	}
+}
