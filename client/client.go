@@ -88,9 +88,9 @@ type Client struct {
 	hedges struct{ destinationStatus, proof, arrival, sourceStatus, arrivalList hedgeDelay }
 
 	mutex       sync.Mutex
-	endpoints   map[string]*endpoint      // by process name
-	preferred   map[ir.LedgerID]*ranking  // which replica to try first
-	producers   map[ir.LedgerID]*Producer // shared by the synchronous writes
+	endpoints   map[string]*endpoint            // by process name
+	preferred   map[ir.LedgerID]*ranking        // which replica to try first
+	producers   map[sharedProducerKey]*Producer // shared by the synchronous writes
 	keyedLimits map[ir.LedgerID]*keyedLimit
 	polls       map[ir.LedgerID]revisionPoll
 }
@@ -123,7 +123,7 @@ func New(config Config) *Client {
 	config.RequestTimeout = cmp.Or(config.RequestTimeout, 20*time.Second)
 	c := &Client{
 		config: config, endpoints: map[string]*endpoint{}, polls: map[ir.LedgerID]revisionPoll{},
-		preferred: map[ir.LedgerID]*ranking{}, producers: map[ir.LedgerID]*Producer{},
+		preferred: map[ir.LedgerID]*ranking{}, producers: map[sharedProducerKey]*Producer{},
 		keyedLimits: map[ir.LedgerID]*keyedLimit{}, createdAt: time.Now(),
 	}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())

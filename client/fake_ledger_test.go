@@ -26,6 +26,8 @@ import (
 // fault is what the fake ledger does with one transmission. The zero value applies and answers it.
 type fault struct {
 	refusal ir.Code
+	// retryAfterMs and retryRate are those of refusal.
+	retryAfterMs, retryRate uint32
 	// disconnect and silence end the stream, or all its output, without an answer. The transaction
 	// is applied first unless drop is set.
 	disconnect, silence, drop bool
@@ -84,7 +86,9 @@ func (l *fakeLedger) apply(transaction *ir.ClientTransaction) (*hopgatev1.Submit
 		chosen.refusal = ir.CodeSequenceGap
 	}
 	if chosen.refusal != "" || chosen.drop {
-		return &hopgatev1.SubmitStreamResponse{Error: &hopgatev1.Error{Code: string(chosen.refusal)}}, chosen
+		return &hopgatev1.SubmitStreamResponse{Error: &hopgatev1.Error{
+			Code: string(chosen.refusal), RetryAfterMs: chosen.retryAfterMs, RetryRate: chosen.retryRate,
+		}}, chosen
 	}
 	if transaction.Sequence > uint64(len(stored)) {
 		var response ir.Response

@@ -83,7 +83,7 @@ func (c *Client) tryBatchedSend(
 	}
 	keyed := *send
 	keyed.Key = origin.buildSendKey(write)
-	result, err = c.getSharedProducer(write.ledger).awaitResult(ctx, &keyed)
+	result, err = c.getSharedProducer(write.ledger, &keyed).awaitResult(ctx, &keyed)
 	if result.Err != nil {
 		return result, isStoredRefusal(result.Err), err
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"reflect"
 	"time"
 
 	"github.com/fallowmere/hopgate/ir"
@@ -136,16 +137,23 @@ func (c *Client) executeWithKey(
 	if _, err := c.awaitAdmission(ctx, ledger, value, ir.ProducerID{}); err != nil {
 		return ir.OperationResult{}, err
 	}
-	return c.getSharedProducer(ledger).awaitResult(ctx, value)
+	return c.getSharedProducer(ledger, value).awaitResult(ctx, value)
 }
 
-func (c *Client) getSharedProducer(ledger ir.LedgerID) *Producer {
+// sharedProducerKey separates the types of operations, so that a refused send holds back no cancel or commit.
+type sharedProducerKey struct {
+	ledger        ir.LedgerID
+	operationType reflect.Type
+}
+
+func (c *Client) getSharedProducer(ledger ir.LedgerID, value ir.Operation) *Producer {
+	key := sharedProducerKey{ledger: ledger, operationType: reflect.TypeOf(value)}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.producers[ledger] == nil {
-		c.producers[ledger] = c.startProducer(ledger, newProducerID(), ProducerOptions{StallTimeout: c.config.RequestTimeout})
+	if c.producers[key] == nil {
+		c.producers[key] = c.startProducer(ledger, newProducerID(), ProducerOptions{StallTimeout: c.config.RequestTimeout})
 	}
-	return c.producers[ledger]
+	return c.producers[key]
 }
 
 // awaitResult enqueues value and waits for its result or the end of ctx.

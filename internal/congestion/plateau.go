@@ -8,7 +8,7 @@ import (
 
 const (
 	// plateauBand is how far, in seconds, a delay may vary and still count as constant.
-	plateauBand    = 0.4
+	plateauBand = 0.4
 	// deficitSlack is the relative fall of a rate that counts as noise, and deficitMargin covers the age of a hint.
 	deficitSlack, deficitMargin = 0.03, 0.5
 )

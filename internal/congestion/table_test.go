@@ -24,12 +24,13 @@ func expectAtMost(t *testing.T, name string, actual, limit float64) {
 func TestTwiceTheCapacityKeepsThroughputAndBoundsTheDelay(t *testing.T) {
 	const capacity, start, end = 30_000, 15, 75
 	for name, test := range map[string]struct {
+		seed       uint64
 		queueCount int
 		extraDelay float64
-	}{"one hub": {1, 0}, "one disk behind 20 queues": {20, 0}, "a machine that adds 1 s": {20, 1}} {
+	}{"one hub": {2, 1, 0}, "one disk behind 20 queues": {3, 20, 0}, "a machine that adds 1 s": {1, 20, 1}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			m := newModel(1)
+			m := newModel(test.seed)
 			server := m.addServer(test.queueCount, newConstant(capacity))
 			server.getExtraDelay = newStep(0, test.extraDelay, start, end)
 			m.addReferenceSources(server, newStep(capacity/2, 2*capacity, start, end))

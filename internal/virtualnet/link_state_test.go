@@ -9,6 +9,7 @@ import (
 
 	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/apps/inbox"
+	"github.com/fallowmere/hopgate/internal/congestion"
 	"github.com/fallowmere/hopgate/internal/linkstate"
 	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/internal/virtualnet"
@@ -74,12 +75,15 @@ func (n *pair) requireStableFaults(expected string, duration time.Duration) {
 	}
 }
 
-// startTraffic sends count messages from gamma to delta every 200 ms, until stop is called.
+// startTraffic sends count messages from gamma to delta every 200 ms, until stop is called. gamma ignores its limits.
 func (n *pair) startTraffic(count int) (stop func()) {
 	isStopped := false
 	var sendMessages func()
 	sendMessages = func() {
 		if !isStopped {
+			if state := n.GetGateway(gamma); state != nil {
+				*state.GetLimits() = congestion.Table{}
+			}
 			send := &ir.Send{Destination: delta, Application: inbox.Name, Payload: []byte("payload")}
 			n.Submit(gamma, n.SignOperations(gamma, slices.Repeat([]ir.Operation{send}, count)...), func(ir.Response) {})
 			n.World.After(200*time.Millisecond, sendMessages)
