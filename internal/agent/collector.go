@@ -1,7 +1,9 @@
 package agent
 
 import (
+	"cmp"
 	"maps"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -35,19 +37,6 @@ type quorumKey struct {
 	checkpoint   ir.Checkpoint
 }
 
-// signerGroup orders a key set's members by preference. A late or faulty member moves to the end.
-type signerGroup struct {
-	members  []string
-	order    []int
-	gatherer gatherer
-}
-
-func (g *signerGroup) demote(memberIndex int) {
-	if position := slices.Index(g.order, memberIndex); position >= 0 {
-		g.order = append(slices.Delete(g.order, position, position+1), memberIndex)
-	}
-}
-
 // collector gathers signatures. It leaves their verification to the receiving ledger, which must do
 // it anyway, until that ledger reports an invalid one.
 type collector struct {
@@ -65,6 +54,8 @@ type collection struct {
 	frame []byte
 	// asked and answered are bitmaps of members.
 	asked, answered uint32
+	// middleReplyAt is the monotonic time at which half of a quorum had answered, or 0.
+	middleReplyAt time.Duration
 	// quorums has one element per epoch, because members may learn of a rotation at different times.
 	quorums     []ir.Quorum
 	lastRefusal string
@@ -89,10 +80,7 @@ func (h *Host) CollectSignatures(request SignatureRequest, done func(ir.Quorum, 
 func (c *collector) getGroup(keySet *registry.KeySet) *signerGroup {
 	group := c.groups[keySet.Name]
 	if group == nil {
-		group = &signerGroup{members: keySet.Members}
-		for index := range keySet.Members {
-			group.order = append(group.order, index)
-		}
+		group = newSignerGroup(keySet.Members)
 		c.groups[keySet.Name] = group
 	}
 	return group
@@ -109,7 +97,9 @@ func (c *collector) start(started *collection) {
 		certificate: started.Certificate,
 	}.encode()
 	c.collections[started.id] = started
-	c.requestSignatures(started, keySet.GetEpoch(keySet.Active).Threshold)
+	threshold := keySet.GetEpoch(keySet.Active).Threshold
+	started.group.replaceStraggler(threshold, env.Elapsed())
+	c.requestSignatures(started, threshold)
 	started.timer = env.After(hedgeDelay, func() {
 		started.demoteUnanswered()
 		c.requestSignatures(started, len(keySet.Members))
@@ -146,10 +136,24 @@ func (c *collector) demoteEverywhere(peer string) {
 	}
 }
 
+// recordLateReply notes that peer is slow rather than down.
+func (c *collector) recordLateReply(peer string) {
+	for _, group := range c.groups {
+		if index := slices.Index(group.members, peer); index >= 0 {
+			group.states[index].isUnusable = false
+			group.recordLag(index, hedgeDelay)
+		}
+	}
+}
+
 func (c *collector) handleReply(from string, reader *wire.Reader) {
 	reply := readSignReply(reader)
 	pending := c.collections[reply.id]
-	if reader.Finish() != nil || pending == nil {
+	if reader.Finish() != nil {
+		return
+	}
+	if pending == nil {
+		c.recordLateReply(from)
 		return
 	}
 	index := slices.Index(pending.group.members, from)
@@ -161,6 +165,7 @@ func (c *collector) handleReply(from string, reader *wire.Reader) {
 	epoch := keySet.GetEpoch(reply.signer.Epoch)
 	isEpochValid := c.host.isEpochValid(pending.Checkpoint.Ledger, keySet, reply.signer.Epoch)
 	if isEpochValid && c.isUsable(pending, epoch, index, reply.signer) {
+		pending.recordReply(index, epoch.Threshold, c.host.Env.Elapsed())
 		if quorum := pending.add(index, reply.signer); len(quorum.Signatures) == epoch.Threshold {
 			pending.demoteUnanswered() // a member that was only late must not stay behind one that is down
 			c.finishCollection(pending, quorum, nil)
@@ -187,6 +192,16 @@ func (c *collector) isUsable(pending *collection, epoch *registry.Epoch, memberI
 	}
 	digest := ir.HashForRole(pending.Role, pending.Checkpoint.Hash(c.host.Registry().Network()))
 	return c.host.config.Signatures.Verify(signature.Check{Key: epoch.Keys[memberIndex], Digest: digest, Signature: signer.Signatures[0]})
+}
+
+// recordReply takes a usable reply of the member with memberIndex. Once further members are asked, a lag says nothing.
+func (c *collection) recordReply(memberIndex, threshold int, now time.Duration) {
+	if c.middleReplyAt == 0 && 2*bits.OnesCount32(c.answered) >= threshold {
+		c.middleReplyAt = now
+	}
+	if c.group.states[memberIndex].isUnusable = false; bits.OnesCount32(c.asked) <= threshold {
+		c.group.recordLag(memberIndex, now-cmp.Or(c.middleReplyAt, now))
+	}
 }
 
 // demoteUnanswered moves the members that were asked and have not answered to the end of their group.

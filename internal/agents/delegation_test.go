@@ -6,6 +6,9 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/actor"
 	"github.com/fallowmere/hopgate/internal/agent"
+	"github.com/fallowmere/hopgate/internal/ledger/clientwire"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/protocol/optimistic"
 	"github.com/fallowmere/hopgate/registry"
 )
 
@@ -95,4 +98,27 @@ func TestRelayersOnOneHostExchangeNoLoad(t *testing.T) {
 		return true
 	}
 	f.send(3 * time.Second)
+}
+
+func TestStarvedStandbyWaitsLongerForALatePrimary(t *testing.T) {
+	for _, isStarved := range []bool{false, true} {
+		f := newFixture(t, "optimistic", ir.Second)
+		standby, submissionCount := f.profile.KeySets[optimistic.RoleProposer].Members[1], 0
+		if isStarved {
+			f.World.SetLoad(standby, actor.Load{Cores: 2, Utilization: 0.95, RunQueueRatio: 12})
+		}
+		f.send(time.Second)
+		f.World.Filter = func(from, _ string, frame []byte) bool {
+			if from == standby && clientwire.Kind(frame[0]) == clientwire.KindSubmit {
+				submissionCount++
+			}
+			return true
+		}
+		primary := f.profile.KeySets[optimistic.RoleProposer].Members[0]
+		f.World.Pause(primary)
+		if f.send(1500 * time.Millisecond); (submissionCount == 0) != isStarved {
+			t.Errorf("with isStarved %t, the standby submitted %d claims", isStarved, submissionCount)
+		}
+		f.waitForExecution(4 * time.Second)
+	}
 }

@@ -52,7 +52,7 @@ func (b *Balancer) RecordMove(now time.Duration) {
 // Decide returns the ID of the candidate to which the role should move now, unless the cause is CauseNone.
 // The holder calls it at least once a second, and calls RecordMove if it acts.
 func (b *Balancer) Decide(holder *Report, candidates []Candidate, now time.Duration, random Random) (int, Cause) {
-	id, cause := chooseTarget(holder, candidates, random)
+	id, cause := ChooseTarget(holder, candidates, random)
 	if cause != CauseNone && b.anyCause.duration == 0 {
 		b.spreadFraction = random.Float64()
 	}

@@ -131,7 +131,7 @@ func TestOnlyAHolderThatWaitsForItsCPUIsBusy(t *testing.T) {
 		{RunQueueRatio: 3}: CauseNone,
 	} {
 		holder := Report{Load: load, MeanUtilization: load.Utilization}
-		if _, cause := chooseTarget(&holder, idle, rand.New(rand.NewPCG(1, 0))); cause != expected {
+		if _, cause := ChooseTarget(&holder, idle, rand.New(rand.NewPCG(1, 0))); cause != expected {
 			t.Errorf("%+v has the cause %q, expected %q", load, cause, expected)
 		}
 	}

@@ -80,12 +80,12 @@ func (r *Report) judgeCPU() (cause Cause, maxPressure float64) {
 	return CauseNone, 0
 }
 
-// chooseTarget returns the ID of a candidate to which holder's role should move, unless the cause is CauseNone.
+// ChooseTarget returns the ID of a candidate to which holder's role should move, unless the cause is CauseNone.
 //
 // No cycle of moves exists while the load is constant. No move goes to a process that is slower than another, and each
 // move for CPU lowers the higher pressure of its two machines. The choice is random, weighted by the CPU that would
 // remain, because many holders see the same reports.
-func chooseTarget(holder *Report, candidates []Candidate, random Random) (id int, cause Cause) {
+func ChooseTarget(holder *Report, candidates []Candidate, random Random) (id int, cause Cause) {
 	cpuCause, maxPressure := holder.judgeCPU()
 	totalWeight := 0.0
 	for index := range candidates {

@@ -127,24 +127,26 @@ func (b *leaderBalancer) handleTick(r *Replica) {
 		return
 	}
 	own := b.sampleLoad(r, b.getMajorityRoundTrip(r))
-	var flags byte
-	if own.NetworkDelay > balance.NetworkTolerance {
-		flags = queryPeers
-	}
-	var candidates []balance.Candidate
 	followers := b.listCurrentFollowers(r, previousCommit)
-	for _, peer := range r.peers {
-		if !isRemote(peer) {
-			continue
-		}
-		if r.election.tickCount%loadQueryTickCount == 0 {
-			b.sendQuery(r, peer, flags)
-		}
-		if load := &peer.load; now < load.expiresAt && slices.Contains(followers, peer) {
+	var candidates []balance.Candidate
+	for _, peer := range followers {
+		if load := &peer.load; now < load.expiresAt && isRemote(peer) {
 			// All members do the same work apart from leading.
 			candidate := balance.Candidate{Report: load.report, ID: peer.index, Cost: max(own.OwnCores-load.report.OwnCores, 0)}
 			candidate.NetworkDelay = cmp.Or(load.report.NetworkDelay, load.roundTrip.GetDelay(now))
 			candidates = append(candidates, candidate)
+		}
+	}
+	if r.election.tickCount%loadQueryTickCount == 0 {
+		moveSigner(&r.certifier.preferredSigners, candidates, r.env.Random()) // The queries' headers announce it.
+		var flags byte
+		if own.NetworkDelay > balance.NetworkTolerance {
+			flags = queryPeers
+		}
+		for _, peer := range r.peers {
+			if isRemote(peer) {
+				b.sendQuery(r, peer, flags)
+			}
 		}
 	}
 	if slices.Contains(followers, successor) {
@@ -156,6 +158,27 @@ func (b *leaderBalancer) handleTick(r *Replica) {
 			"run_queue_ratio", own.RunQueueRatio, "network_delay", own.NetworkDelay, "local_delay", own.LocalDelay)
 		r.sendRoster(b.successor)
 		b.sendQuery(r, b.successor, querySuccessor)
+	}
+}
+
+// moveSigner replaces at most one of the bitmap signers by a follower on a better machine. A signer on a busy one is
+// often the last of a certificate, but seldom late enough for preferredSignerTimeout. The move costs nothing, so its
+// cause need not persist.
+func moveSigner(signers *uint32, followers []balance.Candidate, random balance.Random) {
+	var spares []balance.Candidate
+	for _, follower := range followers {
+		if *signers&(1<<follower.ID) == 0 {
+			spares = append(spares, balance.Candidate{Report: follower.Report, ID: follower.ID})
+		}
+	}
+	for _, follower := range followers {
+		if *signers&(1<<follower.ID) == 0 {
+			continue
+		}
+		if index, cause := balance.ChooseTarget(&follower.Report, spares, random); cause != balance.CauseNone {
+			*signers ^= 1<<follower.ID | 1<<index
+			return
+		}
 	}
 }
 

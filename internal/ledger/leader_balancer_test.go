@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"math/bits"
 	"strings"
 	"testing"
 	"time"
@@ -217,4 +218,22 @@ func TestSlowSignerDelaysOneCertificate(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSignerOnABusyMachineIsReplacedWithoutATimeout(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		g, leader, _ := newLoadedGroup(t, seed, useOwnHosts)
+		g.subscribe(g.startAgent())
+		g.world.RunFor(time.Second)
+		signer := g.replicas[bits.TrailingZeros32(leader.certifier.preferredSigners)]
+		g.setLoad(saturatedLoad, signer)
+		timeoutCount := leader.counters.SignatureTimeouts
+		g.world.RunFor(3 * time.Second)
+		signatureCount, certificateCount := signer.counters.Signatures, leader.counters.Certificates
+		if g.world.RunFor(3 * time.Second); signer.counters.Signatures != signatureCount ||
+			leader.counters.Certificates == certificateCount || leader.counters.SignatureTimeouts != timeoutCount {
+			t.Fatalf("%s signed %d times more; the leader has %+v after %d timeouts",
+				signer.name, signer.counters.Signatures-signatureCount, leader.counters, timeoutCount)
+		}
+	})
 }

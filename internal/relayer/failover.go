@@ -47,7 +47,7 @@ type failover struct {
 
 // checkLag reports whether the link advances too slowly, and then restarts the timeout.
 func (l *link) checkLag(hasAdvanced bool, now time.Duration) bool {
-	timeout := time.Duration(l.rank) * lagTimeout
+	timeout := l.host.ScaleTakeoverDelay(time.Duration(l.rank) * lagTimeout)
 	if l.base >= l.lagSequence {
 		// The admission of a batch may wait for its claim's finality and window.
 		l.lagSequence, l.lagDeadline = l.next, now+timeout
@@ -86,7 +86,8 @@ func (l *link) watchProgress(hasAdvanced bool) {
 	isBehind, now := l.base < l.next, l.host.Env.Elapsed()
 	l.isStalled = isBehind && l.wasBehind && !hasAdvanced
 	l.wasBehind = isBehind
-	isOverdue := l.isStalled && len(l.entries) > 0 && l.entries[0].isReady && now-l.readyAt >= time.Duration(l.rank)*takeoverDelay
+	isOverdue := l.isStalled && len(l.entries) > 0 && l.entries[0].isReady &&
+		now-l.readyAt >= l.host.ScaleTakeoverDelay(time.Duration(l.rank)*takeoverDelay)
 	if isLagging := l.checkLag(hasAdvanced, now); !l.isServed() || !isOverdue && !isLagging {
 		return
 	}

@@ -272,7 +272,8 @@ func (l *proposerLink) getRank() (rank int) {
 
 // isOverdue reports whether the oldest candidate has waited for the takeover of the standby with rank.
 func (l *proposerLink) isOverdue(rank int) bool {
-	return len(l.candidates) > 0 && l.host.Env.Elapsed()-l.candidates[0].addedAt >= time.Duration(rank)*takeoverDelay
+	return len(l.candidates) > 0 &&
+		l.host.Env.Elapsed()-l.candidates[0].addedAt >= l.host.ScaleTakeoverDelay(time.Duration(rank)*takeoverDelay)
 }
 
 func (l *proposerLink) setActive(isActive bool) {
