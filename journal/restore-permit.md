@@ -46,8 +46,30 @@ and advised `ledger finish-restore`. On real processes, that remedy gave one ID 
 | Require the permit on originals too | Sound, but not built. A group with enough originals sets the data of an unverified term aside, so it needs a second waiting state, and a ledger that runs through its restore would stop |
 | Refuse the permit if the copies have served in its incarnation | Not built. It misses a backup from before the restore, and the terms that show it may be compacted |
 | A finding for an unused permit | It leaves the wrong remedy in place |
-| **`health` discards the permit of a ledger that serves, and a permit expires after 24 hours** | Chosen. The procedure ends with `health`, and the expiry covers an operator who skips that too |
+| `health` discards the permit of a ledger that serves, and a permit expires after 24 hours | Chosen at first. The procedure ends with `health`, and the expiry covers an operator who skips that too |
 
-What remains needs both steps to be skipped in that directory, a second rollback within the day, and `finish-restore` in place of its restore.
+That still reused IDs if both steps were skipped, a second rollback came within the day, and `finish-restore` took the place of its restore.
+
+## No incarnation starts before its permit is spent
+
+Take two runs. In the first, copies start and `finish-restore` releases them. In the second, originals start and serve, and then the same copies are put back. The operator's directory and the copies
+are equal in both, so binding the permit to the waiting disks, as a [first start](first-start.md) does, cannot separate them. Either the first run takes a fresh incarnation, or the second must not happen.
+
+| Option | Verdict |
+|---|---|
+| `finish-restore` signs another restore | Sound, not built. Each restore on several hosts would take two incarnations, and copies of every ledger have no sequencer |
+| Originals that apply a restore move to an unverified term | Not built. The blocks between the revision's admission and that term already use the new IDs |
+| Every restore truncates the logs and marks the disks as copies | Not built. That poll needs all members, so a ledger with one member down could no longer be restored |
+| **The leader refuses to admit the revision until the permit is spent** | Chosen. Every way to a new incarnation passes that admission, and it is no rule of the state machine |
+
+No second waiting state was needed. A restarted leader already waits while it lacks a revision that it knows of, and a serving one continues in its old incarnation.
+
+"Spent" is a fact that stays true, so it is a file that may be copied, and the operator may repeat it to any leader. A leader's failure therefore costs no restore. Only the release of copies works once, and it ends with the leadership:
+a follower that kept it could have released later copies. `ledger restore` spends the permit itself for a ledger that answers, so a running ledger needs no further step.
+The expiry and the side effect of `health` are gone. `TestUnusedPermitReusesNoID` gave one ID to two messages without the check.
+
+## What remains
+
+A leader on copies that runs from the permit's directory admits the revision before it spends the permit. If the leadership then moves to another host, and the operator forces a recovery in place of `finish-restore`, the permit stays valid.
 
 A volume snapshot of the directory between `ledger restore` and the start keeps the permit, as it keeps every other identity.

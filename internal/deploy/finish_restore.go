@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/keys"
 	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/internal/timeutil"
 	"github.com/fallowmere/hopgate/ir"
@@ -17,7 +19,7 @@ import (
 const restorePollInterval = 100 * time.Millisecond
 
 // FinishRestores consumes the restore permits that directory has for the ledgers called names, and lets their leaders
-// serve from copied disks. It waits for those leaders until ctx ends.
+// start the new incarnations, also from copied disks. It waits for those leaders until ctx ends.
 func FinishRestores(ctx context.Context, directory netdir.Directory, names []string) error {
 	current, err := directory.LoadRegistry()
 	if err != nil {
@@ -40,30 +42,47 @@ func finishRestore(
 	ctx context.Context, directory netdir.Directory, requests *prober, current *registry.Registry, record *registry.Ledger,
 ) error {
 	hadPermit, isPermitted := directory.HasRestorePermit(record.Name, record.Incarnation), false
+	hasRestore := hadPermit || directory.HasRestore(record.Name, record.Incarnation)
 	for ; ctx.Err() == nil; timeutil.Sleep(ctx, restorePollInterval) {
 		leader := findNewestLeader(ListReplicaStatuses(ctx, requests.credentials, current, record.ID))
-		if leader == nil || leader.Incarnation < record.Incarnation {
+		if leader == nil || leader.Incarnation < record.Incarnation && !leader.AwaitsPermit {
 			continue
 		}
-		// A ledger that has started without the permit must lose it too, or it would release later copies.
 		isConsumed, err := directory.ConsumeRestorePermit(record.Name, record.Incarnation)
-		if err != nil || !leader.AwaitsRestore {
+		if err != nil || !leader.AwaitsRestore && !leader.AwaitsPermit {
 			return err
 		}
-		if !hadPermit || leader.Incarnation > record.Incarnation {
+		if !hasRestore || leader.AwaitsRestore && !hadPermit || leader.Incarnation > record.Incarnation ||
+			leader.Incarnation == record.Incarnation && leader.AwaitsPermit {
 			return ir.Errorf(ir.CodeRolledBack, "%[1]s has no unused permit for incarnation %[2]d of %[3]s. If you ran "+
 				"`hopgate ledger restore` in another directory, repeat this command there. Otherwise run "+
 				"`hopgate down %[3]s` and `hopgate ledger restore %[3]s`, because each return to a backup needs its own restore",
-				directory, leader.Incarnation, record.Name)
+				directory, max(leader.Incarnation, record.Incarnation), record.Name)
 		}
-		// If neither is set, a leader that runs from directory has consumed the permit meanwhile.
-		if isPermitted = isPermitted || isConsumed; isPermitted {
-			path := fmt.Sprintf("%s?incarnation=%d", netdir.FinishRestorePath, record.Incarnation)
-			_, _ = requests.sendRequest(ctx, http.MethodPost, current.GetProcess(leader.Name), path) // The next status has the result.
-		}
+		// If neither is set on copies, a leader that runs from directory has consumed the permit meanwhile.
+		isPermitted = isPermitted || isConsumed && leader.AwaitsRestore
+		requests.sendSpentPermit(ctx, current.GetProcess(leader.Name), record.Incarnation, isPermitted)
 	}
 	return ir.Errorf(ir.CodeUnavailable, "no leader of %s has started incarnation %d; start its replicas with the "+
 		"revisions of %s, check `hopgate health`, and repeat the command", record.Name, record.Incarnation, directory)
+}
+
+// sendSpentPermit ignores errors, because the replica's next answer shows the result.
+func (p *prober) sendSpentPermit(ctx context.Context, replica *registry.Process, incarnation ir.Incarnation, isConsumed bool) {
+	path := fmt.Sprintf("%s?incarnation=%d&consumed=%t", netdir.FinishRestorePath, incarnation, isConsumed)
+	_, _ = p.sendRequest(ctx, http.MethodPost, replica, path)
+}
+
+// AnnounceSpentPermit lets the running replicas of restored, on original disks, install the revision of its incarnation.
+// The caller has spent that permit.
+func AnnounceSpentPermit(ctx context.Context, credentials *keys.Credentials, current *registry.Registry, restored *registry.Ledger) {
+	var group sync.WaitGroup
+	for _, name := range current.GetValidators(restored.ID).Members {
+		group.Go(func() {
+			(&prober{credentials}).sendSpentPermit(ctx, current.GetProcess(name), restored.Incarnation, false)
+		})
+	}
+	group.Wait()
 }
 
 // findNewestLeader returns the status of the leader whose term no other replica exceeds, or nil.

@@ -102,7 +102,7 @@ func (p *prober) updateProcess(ctx context.Context, record *registry.Process, pr
 	} else {
 		var status netdir.ReplicaStatus
 		status, err = p.getStatus(ctx, record)
-		process.Leader, process.State, process.AwaitsRestore = status.Leader, status.State, status.AwaitsRestore
+		process.Leader, process.State, process.AwaitsRestore = status.Leader, status.State, status.AwaitsRestore || status.AwaitsPermit
 		process.Height, process.RulesVersion, process.IsDiverged = status.Height, status.RulesVersion, status.IsDiverged
 	}
 	response, hasResponse := errors.AsType[*responseError](err)

@@ -22,7 +22,7 @@ var errDiverged = errors.New("state_diverged")
 func DescribeCopiedDisks(ledgers []string) string {
 	names := strings.Join(ledgers, " ")
 	return "most replicas of " + strings.Join(ledgers, ", ") + " started on copies of their disks, so final blocks may " +
-		"be lost. If you have just restored them, run `hopgate ledger finish-restore " + names + "` in the directory " +
+		"be lost, or wait for the permit of a restore. If you have just restored them, run `hopgate ledger finish-restore " + names + "` in the directory " +
 		"of that command. Otherwise run `hopgate down " + names + "`, `hopgate ledger restore " + names + "` and " +
 		"`hopgate up " + names + "`. Only if a ledger has not run since its disks were copied, as after a move, omit " +
 		"its restore and start it with --force-recovery"
@@ -37,7 +37,7 @@ func DescribeDivergence(ledgers []string) string {
 // awaitsRestore asks the leader, because a follower learns only later that the leader had a restore permit.
 func awaitsRestore(replicas []netdir.ReplicaStatus) bool {
 	leader := findNewestLeader(replicas)
-	return leader != nil && leader.AwaitsRestore
+	return leader != nil && (leader.AwaitsRestore || leader.AwaitsPermit)
 }
 
 func awaitsClockSync(replicas []netdir.ReplicaStatus) bool {

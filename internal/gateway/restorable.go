@@ -10,4 +10,9 @@ func (g *Gateway) GetIncarnations() (applied, known ir.Incarnation) {
 	return g.block.Ledger.Incarnation, g.witness.GetNewestRegistry().GetLedger(g.block.LedgerID).Incarnation
 }
 
+// SetRestoreCheck implements statemachine.Restorable.
+func (g *Gateway) SetRestoreCheck(check func(ir.Incarnation) *ir.Error) {
+	g.admission.SetRestoreCheck(check)
+}
+
 var _ statemachine.Restorable = (*Gateway)(nil)

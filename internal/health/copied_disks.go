@@ -4,26 +4,15 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/fallowmere/hopgate/client"
 	"github.com/fallowmere/hopgate/internal/ledger"
-	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
 
-// discardUnusedPermit consumes the restore permit of a ledger that serves in its new incarnation, as one on original
-// disks does without it. After a later rollback that permit would release the copies, and a remedy would name it.
-func (o *Observer) discardUnusedPermit(record *registry.Ledger, overview *client.Overview) {
-	incarnation := ir.Incarnation(overview.GetRestore().GetIncarnation())
-	if incarnation > 0 && overview.GetRollback() == nil {
-		_, _ = o.directory.ConsumeRestorePermit(record.Name, incarnation) // A permit in a read-only directory expires.
-	}
-}
-
 func (d *diagnosis) awaitsRestore(record *registry.Ledger) bool {
-	return slices.ContainsFunc(d.listBlockers(record), func(b ledger.Blocker) bool { return b.Reason == ledger.BlockCopy })
+	return slices.ContainsFunc(d.listBlockers(record), ledger.Blocker.AwaitsRestore)
 }
 
-// explainCopiedDisks returns the problem of a ledger with too few original disks. All such ledgers need one restore,
+// explainCopiedDisks returns the problem of a ledger that awaits a restore or its permit. All such ledgers need one restore,
 // because none of them takes the revision of another's.
 func (d *diagnosis) explainCopiedDisks(record *registry.Ledger) *Problem {
 	var copied, restored []string
@@ -39,6 +28,11 @@ func (d *diagnosis) explainCopiedDisks(record *registry.Ledger) *Problem {
 	if slices.Contains(restored, record.Name) {
 		return newProblem(CauseRestorePending, "%s was restored on other hosts, and waits for this directory's permit",
 			record.Name).setRemedy("run %s", "ledger finish-restore "+strings.Join(restored, " "))
+	}
+	if d.listBlockers(record)[0].Reason == ledger.BlockPermit {
+		return newProblem(CauseRestorePending, "%s was restored, and waits for the permit of that restore", record.Name).
+			setRemedy("in the directory of the restore, run %s; if that directory is lost, restore the ledger again",
+				"ledger finish-restore "+record.Name)
 	}
 	reason := "most replicas of " + record.Name + " started on copies of their disks, so final blocks may be lost"
 	if problem := d.diagnoseBlockedRestore(copied); problem != nil {

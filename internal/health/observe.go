@@ -102,7 +102,6 @@ func (o *Observer) ObserveNetwork(ctx context.Context, window time.Duration) Obs
 		func(ledger registry.Ledger) (string, LedgerObservation) {
 			observed := o.observeLedger(ctx, ledger.Name, observed.Registry.Revision())
 			observed.ForkedRegistry, observed.RevisionsErr = o.fetchForkedRegistry(ctx, ledger.Name, observed.Overview.GetRevision())
-			o.discardUnusedPermit(&ledger, observed.Overview)
 			ctx, cancel := context.WithTimeout(ctx, channelListTimeout)
 			defer cancel()
 			observed.ChannelsErr = o.Client.CompleteChannels(ctx, observed.Overview)

@@ -65,6 +65,7 @@ type proposer struct {
 	scan      admissionScan
 	handover  handover
 	held      heldTransactions
+	permit    leaderPermit
 	// truncationTimer is set by checkUnprovenBlocks.
 	truncationTimer  deadline
 	proofReplication proofReplication
@@ -107,6 +108,9 @@ func (r *Replica) advanceProposer() {
 }
 
 func (r *Replica) startProposer() {
+	if machine, ok := r.machine.(statemachine.Restorable); ok {
+		machine.SetRestoreCheck(r.checkRestorePermit)
+	}
 	last, _ := r.readLastBlock()
 	r.proposer = proposer{
 		isActive: true, replica: r, scheduler: newScheduler(r),

@@ -19,13 +19,13 @@ func isUnverifiedTerm(term uint64) bool { return term%historySpan >= unverifiedT
 // awaitsRestore reports whether the replica's group may have lost committed entries to copies of its disks.
 func (r *Replica) awaitsRestore() bool { return isUnverifiedTerm(r.hardState.Term) }
 
-// needsRestorePermit is awaitsRestore, unless the replica has yet to apply a restore that it knows of.
+// needsRestorePermit is awaitsRestore, unless the replica is about to apply a restore that it knows of.
 func (r *Replica) needsRestorePermit() bool {
 	if !r.awaitsRestore() {
 		return false
 	}
 	applied, known := r.getIncarnations()
-	return applied >= known
+	return applied >= known || r.proposer.permit.missing > 0
 }
 
 // hasEnoughOriginals reports whether the poll's originals intersect every majority.

@@ -52,35 +52,6 @@ func (r *Replica) getIncarnations() (applied, known ir.Incarnation) {
 	return 0, 0
 }
 
-// enterIncarnation makes a leader that has applied a restore campaign for a term of the new incarnation. In an
-// unverified term it needs the restore's permit. Otherwise it discards that, so that it releases no later copies.
-func (r *Replica) enterIncarnation() {
-	if r.leader != r.self {
-		return
-	}
-	applied, _ := r.getIncarnations()
-	isPermitted := false
-	if consume := r.config.ConsumeRestorePermit; consume != nil && applied > 0 &&
-		(r.awaitsRestore() || r.permitIncarnation < applied) {
-		r.permitIncarnation, isPermitted = applied, consume(applied)
-	}
-	if r.awaitsRestore() && isPermitted || !r.awaitsRestore() && r.hardState.Term < applied.GetOffset() {
-		r.startNextHistory(applied)
-	}
-}
-
-// FinishRestore lets a leader that has applied incarnation serve from copied disks. The caller has consumed the permit.
-func (r *Replica) FinishRestore(incarnation ir.Incarnation) {
-	r.runEvent(func() {
-		if r.leader != r.self || !r.awaitsRestore() {
-			return
-		}
-		if applied, _ := r.getIncarnations(); applied == incarnation && applied > 0 {
-			r.startNextHistory(applied)
-		}
-	})
-}
-
 // startNextHistory campaigns in the first history of incarnation that follows the current term.
 func (r *Replica) startNextHistory(incarnation ir.Incarnation) {
 	term := max(incarnation.GetOffset(), (getHistory(r.hardState.Term)+1)*historySpan)

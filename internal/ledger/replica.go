@@ -44,8 +44,8 @@ type Replica struct {
 	// generation changes whenever session is discarded, which cancels its timers and callbacks.
 	generation          uint64
 	installedSnapshotID uint64
-	// permitIncarnation is the last argument of Config.ConsumeRestorePermit.
-	permitIncarnation ir.Incarnation
+	// spentIncarnation is the highest argument of FinishRestore.
+	spentIncarnation ir.Incarnation
 
 	session
 }

@@ -104,6 +104,8 @@ type Status struct {
 	Digests          DigestStatus
 	// AwaitsRestore is set on a current replica of a group that has started with too few original disks.
 	AwaitsRestore bool
+	// AwaitsPermit is set on a leader that has refused the revision of its restore, because it lacks the permit.
+	AwaitsPermit bool
 	// Incarnation is the last restore that a current replica has applied.
 	Incarnation ir.Incarnation
 	// FirstStartToken is the argument of AcceptFirstStart, or 0 unless the replica waits on an empty disk.
@@ -120,6 +122,7 @@ func (r *Replica) GetStatus() Status {
 		PendingBytes: r.pipeline.pendingBytes, SubscriberCount: len(r.subscribers), Counters: r.counters,
 		AcceptsRevisions: r.proposer.witnesses.acceptsRevisions(), Digests: r.getDigestStatus(),
 		AwaitsRestore: r.isServing() && r.needsRestorePermit(), FirstStartToken: r.getFirstStartToken(),
+		AwaitsPermit: r.proposer.permit.missing > 0,
 	}
 	if !status.Recovering {
 		status.Incarnation, _ = r.getIncarnations()

@@ -51,8 +51,10 @@ const (
 	BlockAnswer BlockReason = "answer"
 	// BlockWaiting is for a ledger that waits for its own witnesses.
 	BlockWaiting BlockReason = "waiting"
-	// BlockCopy is for the leader's own ledger, which has too few original disks. No skip ends it.
+	// BlockCopy is for the leader's own ledger, which has too few original disks.
 	BlockCopy BlockReason = "copy"
+	// BlockPermit is for the leader's own ledger, which has original disks and lacks the permit of its restore.
+	BlockPermit BlockReason = "permit"
 )
 
 // Blocker is a ledger for which a restarted leader waits.
@@ -66,6 +68,9 @@ type Blocker struct {
 
 // AwaitsClockSync reports whether the waiting ledger is its own blocker, because its clocks are not synchronized.
 func (b Blocker) AwaitsClockSync() bool { return b.Reason == BlockClock && b.TimeLead == 0 }
+
+// AwaitsRestore reports whether the waiting ledger is its own blocker until a restore is finished. No skip ends that.
+func (b Blocker) AwaitsRestore() bool { return b.Reason == BlockCopy || b.Reason == BlockPermit }
 
 // IsContradiction reports whether the ledger has shown a block that the waiting one lacks.
 func (b Blocker) IsContradiction() bool {
@@ -246,6 +251,9 @@ func (r *Replica) ListBlockers() []Blocker {
 	if r.needsRestorePermit() {
 		return slices.Insert(p.listBlockers(), 0, Blocker{Ledger: r.config.Ledger, Reason: BlockCopy})
 	}
+	if r.proposer.permit.missing > 0 {
+		return slices.Insert(p.listBlockers(), 0, Blocker{Ledger: r.config.Ledger, Reason: BlockPermit})
+	}
 	return p.listBlockers()
 }
 
@@ -263,7 +271,7 @@ func (r *Replica) SkipWitnesses(ledgers []ir.LedgerID) (isSkipped bool) {
 		}
 		for _, blocker := range r.ListBlockers() {
 			switch wait := p.wait; {
-			case blocker.Reason == BlockCopy || !slices.Contains(ledgers, blocker.Ledger):
+			case blocker.AwaitsRestore() || !slices.Contains(ledgers, blocker.Ledger):
 			case blocker.Reason == BlockClock:
 				wait.timeSkipped, isSkipped = append(wait.timeSkipped, blocker.Ledger), true
 			default:
@@ -288,7 +296,7 @@ func (r *Replica) SkipRestoredWitnesses(ledgers []ir.LedgerID, operatorTime ir.T
 		for _, blocker := range r.ListBlockers() {
 			wait, id := r.proposer.witnesses.wait, blocker.Ledger
 			wait.restoreRequest = ledgers
-			if blocker.Reason != BlockCopy && slices.Contains(ledgers, id) && !slices.Contains(wait.skipped, id) {
+			if !blocker.AwaitsRestore() && slices.Contains(ledgers, id) && !slices.Contains(wait.skipped, id) {
 				wait.skipped, wait.restored, isSkipped = append(wait.skipped, id), append(wait.restored, id), true
 			}
 		}

@@ -15,8 +15,8 @@ func (e emitter) emitRole(status ledger.Status) {
 
 func (e emitter) emitReplica(status ledger.Status) {
 	e.emitRole(status)
-	e.emitFlag("replica_awaits_restore", "1 if the ledger does not serve because too few replicas have their original disks.",
-		status.AwaitsRestore)
+	e.emitFlag("replica_awaits_restore", "1 if the ledger does not serve because too few replicas have their original disks, or waits for the permit of its restore.",
+		status.AwaitsRestore || status.AwaitsPermit)
 	e.emitGauge("replica_term", "Raft term.", float64(status.Term))
 	e.emitGauge("replica_committed_height", "Height of the last committed block.", float64(status.CommittedHeight))
 	e.emitGauge("replica_applied_height", "Height of the last applied block.", float64(status.AppliedHeight))

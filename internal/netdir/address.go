@@ -40,6 +40,8 @@ type ReplicaStatus struct {
 	AwaitsClockSync bool `json:"awaits_clock_sync,omitempty"`
 	// AwaitsRestore is set while the ledger does not serve because it has too few original disks.
 	AwaitsRestore bool `json:"awaits_restore,omitempty"`
+	// AwaitsPermit is set on a leader that refuses the revision of its restore until FinishRestorePath is called.
+	AwaitsPermit bool `json:"awaits_permit,omitempty"`
 	// Incarnation is the last restore that a current replica has applied.
 	Incarnation ir.Incarnation `json:"incarnation,omitempty"`
 	// IsDiverged is set while the replica does not serve because no majority has its state.

@@ -13,7 +13,15 @@ import (
 // permit is the path of a file that authorizes something once. It contains its own identity, so no copy of it is valid.
 type permit string
 
+// getSpentPath returns the path of the empty file that remains of a permit. Unlike the permit, it is valid in a copy.
+func (p permit) getSpentPath() string { return string(p) + ".spent" }
+
+func (p permit) isSpent() bool { return hasFile(p.getSpentPath()) }
+
 func (p permit) save() error {
+	if err := os.Remove(p.getSpentPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	if err := atomicfile.Write(string(p), nil, 0o600); err != nil {
 		return err
 	}
@@ -48,7 +56,7 @@ func (p permit) consume() (bool, error) {
 		err = errors.Join(file.Truncate(0), file.Sync())
 	}
 	if err == nil {
-		err = os.Remove(file.Name())
+		err = os.Rename(file.Name(), p.getSpentPath())
 	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil

@@ -2,44 +2,48 @@ package netdir
 
 import (
 	"fmt"
-	"os"
-	"time"
 
 	"github.com/fallowmere/hopgate/ir"
 )
 
-// FinishRestorePath is the path on a replica's API address at which OperatorTool, after ConsumeRestorePermit, posts the
-// permit's incarnation as the parameter "incarnation".
+// FinishRestorePath is the path on a replica's API address at which OperatorTool posts the incarnation of a spent
+// restore permit as the parameter "incarnation". The parameter "consumed" is the result of ConsumeRestorePermit.
 const FinishRestorePath = "/finish-restore"
 
 // A restore permit lets a ledger start one incarnation from copied disks, once. The restore's revision cannot, because
-// it is the same when the copies are put back a second time. Only the directory of the restore has the permit. The file
-// contains its own identity, so no copy of it is valid. A ledger on original disks serves without it, and a leader on
-// another host cannot discard it then, so it also expires after restorePermitValidity.
+// it is the same when the copies are put back a second time. Only the directory of the restore has the permit. Original
+// disks start that incarnation only after the permit is spent, so a valid one shows that the incarnation never served.
 
-const restorePermitValidity = 24 * time.Hour
-
-func (d Directory) getRestorePermitPath(ledger string, incarnation ir.Incarnation) string {
-	return d.join("run", fmt.Sprintf("%s.restore-permit.%d", ledger, incarnation))
+func (d Directory) getRestorePermit(ledger string, incarnation ir.Incarnation) permit {
+	return permit(d.join("run", fmt.Sprintf("%s.restore-permit.%d", ledger, incarnation)))
 }
 
-// SaveRestorePermit creates the permit for incarnation of the ledger with that name.
+// SaveRestorePermit creates the permit for incarnation of the ledger with that name. It spends the permit of the
+// previous incarnation, through which the ledger passes.
 func (d Directory) SaveRestorePermit(ledger string, incarnation ir.Incarnation) error {
-	return permit(d.getRestorePermitPath(ledger, incarnation)).save()
+	if _, err := d.ConsumeRestorePermit(ledger, incarnation-1); err != nil {
+		return err
+	}
+	return d.getRestorePermit(ledger, incarnation).save()
 }
 
 // HasRestorePermit reports whether the permit of SaveRestorePermit is readable and valid.
 func (d Directory) HasRestorePermit(ledger string, incarnation ir.Incarnation) bool {
-	path := d.getRestorePermitPath(ledger, incarnation)
-	status, err := os.Stat(path)
-	return err == nil && time.Since(status.ModTime()) < restorePermitValidity && permit(path).isValid()
+	return d.getRestorePermit(ledger, incarnation).isValid()
 }
 
-// ConsumeRestorePermit durably invalidates the permit of SaveRestorePermit, and reports whether it was valid. Of
+// HasRestore reports whether the permit for incarnation, or for a later one, is valid or spent.
+func (d Directory) HasRestore(ledger string, incarnation ir.Incarnation) bool {
+	for ; incarnation <= ir.MaxIncarnation; incarnation++ {
+		if file := d.getRestorePermit(ledger, incarnation); file.isValid() || file.isSpent() {
+			return true
+		}
+	}
+	return false
+}
+
+// ConsumeRestorePermit durably spends the permit of SaveRestorePermit, and reports whether it was valid. Of
 // concurrent callers, at most one gets true.
 func (d Directory) ConsumeRestorePermit(ledger string, incarnation ir.Incarnation) (bool, error) {
-	if !d.HasRestorePermit(ledger, incarnation) {
-		return false, nil
-	}
-	return permit(d.getRestorePermitPath(ledger, incarnation)).consume()
+	return d.getRestorePermit(ledger, incarnation).consume()
 }

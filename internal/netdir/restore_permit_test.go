@@ -1,16 +1,13 @@
 package netdir
 
 import (
-	"errors"
-	"os"
 	"os/exec"
 	"testing"
-	"time"
 
 	"github.com/fallowmere/hopgate/ir"
 )
 
-func TestRestorePermitSurvivesNeitherACopyNorItsUseNorADay(t *testing.T) {
+func TestRestorePermitSurvivesNeitherACopyNorItsUse(t *testing.T) {
 	t.Parallel()
 	root := t.TempDir()
 	runShell := func(script string) {
@@ -39,12 +36,17 @@ func TestRestorePermitSurvivesNeitherACopyNorItsUseNorADay(t *testing.T) {
 	requirePermit("original", 1, false)
 	requirePermit("linked", 1, false)
 
-	for age, expected := range map[time.Duration]bool{23 * time.Hour: true, 25 * time.Hour: false} {
-		directory := Directory(root + "/original")
-		err := directory.SaveRestorePermit("a", 2)
-		if err = errors.Join(err, os.Chtimes(directory.getRestorePermitPath("a", 2), time.Time{}, time.Now().Add(-age))); err != nil {
+	runShell("cp -a original spent")
+	for name, expected := range map[string]bool{"original": true, "spent": true, "copy": false, "linked": false} {
+		if hasRestore := Directory(root+"/"+name).HasRestore("a", 1); hasRestore != expected {
+			t.Errorf("HasRestore in %s is %t, expected %t", name, hasRestore, expected)
+		}
+	}
+	for _, incarnation := range []ir.Incarnation{2, 3} {
+		if err := Directory(root+"/original").SaveRestorePermit("a", incarnation); err != nil {
 			t.Fatal(err)
 		}
-		requirePermit("original", 2, expected)
 	}
+	requirePermit("original", 2, false)
+	requirePermit("original", 3, true)
 }

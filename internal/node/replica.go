@@ -117,7 +117,7 @@ func (n *node) newReplica(env actor.Environment, record *registry.Ledger, disk s
 		FinalityDelay: record.FinalityDelay, BlockInterval: record.BlockInterval, TickGroup: schedule.FindGroup(current, record.ID),
 		SavedTime: savedTime, AwaitsClockSync: awaitsClockSync,
 		Disk: disk, Keyring: n.Directory.GetProcessKeyring(n.Name), Verifier: n.signatures, ForceRecovery: n.ForceRecovery,
-		LostReplicas: n.LostReplicas, ConsumeRestorePermit: n.newPermitConsumer(record.Name),
+		LostReplicas: n.LostReplicas, RestorePermits: &restorePermits{node: n, ledgerName: record.Name},
 		Open: func(store statemachine.Store) (statemachine.Machine, error) {
 			machine, err := n.openGateway(record.ID, current, store)
 			if err != nil {
@@ -151,7 +151,7 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) api.Server 
 		var awaitsClockSync bool
 		if err := n.runEvent(request.Context(), func() {
 			status = replica.GetStatus()
-			if blockers := replica.ListBlockers(); len(blockers) > 0 && !status.AwaitsRestore {
+			if blockers := replica.ListBlockers(); len(blockers) > 0 && !blockers[0].AwaitsRestore() {
 				witness = n.newest.Load().GetLedgerName(blockers[0].Ledger)
 				awaitsClockSync = blockers[0].AwaitsClockSync()
 			}
@@ -165,7 +165,7 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) api.Server 
 			ApplicationVersions: app.GetVersionRanges(n.Applications), MinRulesVersion: registry.MinRulesVersion,
 			AwaitedWitness: witness, AwaitsRestore: status.AwaitsRestore, AwaitsClockSync: awaitsClockSync,
 			IsDiverged: status.Digests.DisputedHeight > 0, Incarnation: status.Incarnation, IsElected: status.LeaderName == n.Name,
-			FirstStartToken: status.FirstStartToken,
+			FirstStartToken: status.FirstStartToken, AwaitsPermit: status.AwaitsPermit,
 		})
 	})
 	return api.NewServer(api.Config{

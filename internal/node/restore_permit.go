@@ -9,16 +9,23 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
-// newPermitConsumer returns the ledger.Config.ConsumeRestorePermit of a replica of the ledger called name.
-func (n *node) newPermitConsumer(name string) func(ir.Incarnation) bool {
-	var warning sync.Once
-	return func(incarnation ir.Incarnation) bool {
-		isValid, err := n.Directory.ConsumeRestorePermit(name, incarnation)
-		if err != nil {
-			warning.Do(func() { n.logger.Warn("cannot consume the restore permit", "error", err) })
-		}
-		return isValid
+// restorePermits implements ledger.RestorePermits for the ledger called ledgerName.
+type restorePermits struct {
+	node       *node
+	ledgerName string
+	warning    sync.Once
+}
+
+func (p *restorePermits) HasRestore(incarnation ir.Incarnation) bool {
+	return p.node.Directory.HasRestore(p.ledgerName, incarnation)
+}
+
+func (p *restorePermits) SpendPermit(incarnation ir.Incarnation) (bool, error) {
+	isConsumed, err := p.node.Directory.ConsumeRestorePermit(p.ledgerName, incarnation)
+	if err != nil {
+		p.warning.Do(func() { p.node.logger.Warn("cannot consume the restore permit", "error", err) })
 	}
+	return isConsumed, err
 }
 
 // newFinishRestoreHandler serves netdir.FinishRestorePath. It lets copied disks serve, so only the operator may call it.
@@ -32,7 +39,8 @@ func (n *node) newFinishRestoreHandler(replica *ledger.Replica) http.Handler {
 			http.Error(response, "incarnation: "+err.Error(), http.StatusBadRequest)
 			return
 		}
-		if err := n.runEvent(request.Context(), func() { replica.FinishRestore(ir.Incarnation(incarnation)) }); err != nil {
+		isConsumed := request.URL.Query().Get("consumed") == "true"
+		if err := n.runEvent(request.Context(), func() { replica.FinishRestore(ir.Incarnation(incarnation), isConsumed) }); err != nil {
 			http.Error(response, err.Error(), http.StatusServiceUnavailable)
 		}
 	})

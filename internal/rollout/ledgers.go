@@ -38,6 +38,8 @@ type Ledgers interface {
 	CheckListening(ctx context.Context, process *registry.Process) error
 	// CheckAuthority is deploy.CheckAuthority.
 	CheckAuthority(ctx context.Context, directory netdir.Directory, current *registry.Registry) error
+	// AnnounceSpentPermit is deploy.AnnounceSpentPermit.
+	AnnounceSpentPermit(ctx context.Context, current *registry.Registry, restored *registry.Ledger)
 	// FetchSigningKeys is deploy.FetchSigningKeys.
 	FetchSigningKeys(ctx context.Context, directory netdir.Directory, process *registry.Process) []ir.PublicKey
 	// FetchStatus is probe.FetchStatus.
@@ -143,6 +145,10 @@ func (apiLedgers) CheckListening(ctx context.Context, process *registry.Process)
 
 func (apiLedgers) CheckAuthority(ctx context.Context, directory netdir.Directory, current *registry.Registry) error {
 	return deploy.CheckAuthority(ctx, directory, current)
+}
+
+func (l apiLedgers) AnnounceSpentPermit(ctx context.Context, current *registry.Registry, restored *registry.Ledger) {
+	deploy.AnnounceSpentPermit(ctx, l.credentials, current, restored)
 }
 
 func (apiLedgers) FetchSigningKeys(

@@ -10,8 +10,8 @@ import (
 	"github.com/fallowmere/hopgate/registry"
 )
 
-// RestoreLedgers starts the next incarnation of Config.RestoredLedgers, and returns their records. It leaves their
-// restore permits in the directory.
+// RestoreLedgers starts the next incarnation of Config.RestoredLedgers, and returns their records. It leaves the
+// restore permits of those that do not answer in the directory.
 func (o *Operator) RestoreLedgers(ctx context.Context) ([]registry.Ledger, error) {
 	names := slices.Compact(slices.Sorted(slices.Values(o.RestoredLedgers)))
 	ids, err := o.resolveRestoredLedgers()
@@ -29,7 +29,7 @@ func (o *Operator) RestoreLedgers(ctx context.Context) ([]registry.Ledger, error
 	}
 	savePermits := func() (err error) {
 		for _, restored := range changes.Ledgers {
-			err = errors.Join(err, o.Directory.SaveRestorePermit(restored.Name, restored.Incarnation))
+			err = errors.Join(err, o.savePermit(ctx, &restored))
 		}
 		return err
 	}
@@ -37,6 +37,20 @@ func (o *Operator) RestoreLedgers(ctx context.Context) ([]registry.Ledger, error
 		return nil, err
 	}
 	return changes.Ledgers, o.install(ctx)
+}
+
+// savePermit spends the permit of restored at once if that ledger answers. It then runs on original disks, and takes the
+// revision from this change.
+func (o *Operator) savePermit(ctx context.Context, restored *registry.Ledger) error {
+	err := o.Directory.SaveRestorePermit(restored.Name, restored.Incarnation)
+	if state := o.states[restored.ID]; err != nil || state == nil || !state.isReachable() {
+		return err
+	}
+	if _, err := o.Directory.ConsumeRestorePermit(restored.Name, restored.Incarnation); err != nil {
+		return err
+	}
+	o.Ledgers.AnnounceSpentPermit(ctx, o.current, restored)
+	return nil
 }
 
 // IsOffline reports whether the change restores every ledger while all are down. No ledger can order its revision, so

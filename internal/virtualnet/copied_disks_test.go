@@ -93,6 +93,64 @@ func TestRunningCopiesGetTheirRestoreFromAWitness(t *testing.T) {
 	}
 }
 
+// finishRestore repeats FinishRestore on the leaders of alpha that wait for it, for up to timeout, as the command does.
+func (n *pair) finishRestore(incarnation ir.Incarnation, isConsumed bool, timeout time.Duration) {
+	for ; timeout > 0; timeout -= time.Second {
+		for _, name := range n.listReplicas(alpha) {
+			if replica := n.GetReplica(name); replica != nil {
+				if status := replica.GetStatus(); status.LeaderName == name && (status.AwaitsRestore || status.AwaitsPermit) {
+					n.World.Post(name, func() { replica.FinishRestore(incarnation, isConsumed) })
+				}
+			}
+		}
+		n.World.RunFor(time.Second)
+	}
+}
+
+func TestOriginalsStartNoIncarnationBeforeItsPermitIsSpent(t *testing.T) {
+	for _, test := range []struct{ isDown, isKnownAtStart, isForced bool }{
+		{}, {isDown: true}, {isDown: true, isKnownAtStart: true}, {isDown: true, isKnownAtStart: true, isForced: true},
+	} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			t.Parallel()
+			n := startPair(t, "committee")
+			n.exchangeMessages()
+			replicas := n.listReplicas(alpha)
+			n.lacksPermit, n.isForced = true, test.isForced
+			n.startAll(replicas)
+			n.waitForLeader(alpha)
+			if test.isDown {
+				n.powerOff(replicas)
+			}
+			n.signRestore(beta)
+			for _, name := range replicas {
+				if test.isKnownAtStart {
+					n.SetRegistry(name, n.current)
+				}
+				if test.isDown {
+					n.Start(name)
+				}
+			}
+			n.World.RunFor(20 * time.Second)
+			awaitsPermit := false
+			for _, name := range replicas {
+				status := n.GetReplica(name).GetStatus()
+				if awaitsPermit = awaitsPermit || status.AwaitsPermit; status.Incarnation > 0 || status.Leader && test.isDown {
+					t.Fatalf("the status of %s is %+v, expected it to wait in incarnation 0", name, status)
+				}
+			}
+			if !awaitsPermit {
+				t.Fatal("no replica has AwaitsPermit, expected the leader")
+			}
+			n.finishRestore(1, false, 30*time.Second)
+			n.waitForLeader(alpha)
+			if id := n.saveMessage(alpha, "other"); id.Sequence != ir.IncarnationSpan+1 {
+				t.Fatalf("the first message after the restore is %v, expected the first of incarnation 1", id)
+			}
+		})
+	}
+}
+
 // The replicas have waited, so their disks have lost the mark of a copy, when they learn of the restore.
 func TestWaitingCopiesNeedThePermitOfTheirRestore(t *testing.T) {
 	for _, isKnownAtStart := range []bool{false, true} {
@@ -109,10 +167,11 @@ func TestWaitingCopiesNeedThePermitOfTheirRestore(t *testing.T) {
 			}
 			n.startAll(n.listReplicas(alpha))
 			n.requireAwaitedRestore(alpha, 20*time.Second)
-			name, _ := n.findWaitingLeader(alpha)
-			n.World.Post(name, func() { n.GetReplica(name).FinishRestore(2) })
+			n.finishRestore(1, false, 20*time.Second)
 			n.requireAwaitedRestore(alpha, 20*time.Second)
-			n.World.Post(name, func() { n.GetReplica(name).FinishRestore(1) })
+			n.finishRestore(2, true, 20*time.Second)
+			n.requireAwaitedRestore(alpha, 20*time.Second)
+			n.finishRestore(1, true, time.Minute)
 			n.waitForLeader(alpha)
 			if id := n.saveMessage(alpha, "other"); id.Sequence != ir.IncarnationSpan+1 {
 				t.Fatalf("the first message after the restore is %v, expected the first of incarnation 1", id)

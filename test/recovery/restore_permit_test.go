@@ -115,3 +115,46 @@ func TestPermitOfALedgerThatServedWithoutItReleasesNoLaterCopies(t *testing.T) {
 	f.startWaitingLedger("a")
 	operator.requireFailure("`hopgate ledger restore a`", "ledger finish-restore a")
 }
+
+// The operator omits finish-restore after a restore onto original disks, and runs it after the next rollback.
+func TestUnusedPermitReusesNoID(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.requireExecution()
+	f.backUpDisks()
+	f.runCommand("down a")
+	f.runCommand("down", f.LoadRegistry().GetLedgerByName("a").Relayers...) // No witness sees the next message.
+	operator := f.copyOperatorDirectory()
+	operator.runCommand("ledger restore a")
+	f.copyTree(operator.Directory.GetRevisionsDirectory(), f.Directory.GetRevisionsDirectory())
+	f.startWaitingLedger("a")
+	var firstID string
+	testnet.WaitUntil(t, "a serves or awaits the permit", func() bool {
+		firstID = f.Run("send", "--from", "a", "--to", "b", "--payload", "first", "--request-timeout", "1s").Stdout
+		return firstID != "" || strings.Contains(f.Run("health").Stdout, "waits for the permit of that restore")
+	})
+	f.rollBackDisks()
+	f.startWaitingLedger("a")
+	operator.runCommand("ledger finish-restore a")
+	if firstID != "" {
+		t.Errorf("a has saved %s before its permit was spent", firstID)
+	}
+	f.requireNextID("a/b/inbox/10000000000001")
+}
+
+func TestFinishRestoreStartsOriginalDisksAndSpendsThePermit(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.requireExecution()
+	f.backUpDisks()
+	f.runCommand("down a")
+	operator := f.copyOperatorDirectory()
+	operator.runCommand("ledger restore a")
+	f.startWaitingLedger("a")
+	f.requireFailure("repeat this command there", "ledger finish-restore a")
+	operator.runCommand("ledger finish-restore a")
+	f.requireNextID("a/b/inbox/10000000000001")
+	f.rollBackDisks()
+	f.startWaitingLedger("a")
+	operator.requireFailure("`hopgate ledger restore a`", "ledger finish-restore a")
+}

@@ -36,7 +36,9 @@ type Controller struct {
 	parts Parts
 	// drawSample is as gateway.Config.DrawSample.
 	drawSample func(limit int) int
-	view       pendingView
+	// restoreCheck is nil before SetRestoreCheck.
+	restoreCheck func(ir.Incarnation) *ir.Error
+	view         pendingView
 }
 
 // NewController returns a Controller without pending transactions.
@@ -90,7 +92,7 @@ func (c *Controller) ExtendAdmission(pending []statemachine.Block) {
 			case *ir.RevisionTransaction:
 				_ = c.admitRevision(transaction.Revision, true)
 			case *ir.FenceTransaction:
-				_ = c.admitFence(transaction)
+				_ = c.admitFence(transaction, true)
 			case *ir.CheckpointTransaction:
 				c.parts.Witness.AddPendingCheckpoint(transaction)
 			}
@@ -138,7 +140,7 @@ func (c *Controller) Admit(encoded []byte, now ir.Time) statemachine.Admission {
 				return statemachine.Admission{Include: encoded, EndsBlock: true, Incarnation: c.getAdmittedRestore()}
 			}
 		case *ir.FenceTransaction:
-			if err = c.admitFence(transaction); err == nil {
+			if err = c.admitFence(transaction, false); err == nil {
 				return statemachine.Admission{Include: encoded, EndsBlock: true, Incarnation: c.getAdmittedRestore()}
 			}
 		case *ir.LostDeliveryReport, *ir.EvidenceDismissal:

@@ -14,7 +14,7 @@ func (c *Controller) getAdmittedRegistry() *registry.Registry {
 	return c.parts.Block.Registry
 }
 
-// admitRevision adds signed to the view. It skips the check of the fence if it isInLog.
+// admitRevision adds signed to the view. It skips the checks of the fence and of a restore if it isInLog.
 func (c *Controller) admitRevision(signed []byte, isInLog bool) *ir.Error {
 	current := c.getAdmittedRegistry()
 	if current.IsSupersededBy(signed) {
@@ -31,21 +31,39 @@ func (c *Controller) admitRevision(signed []byte, isInLog bool) *ir.Error {
 	if err == nil {
 		err = c.parts.Revisions.CheckSupport(next)
 	}
+	if err == nil && !isInLog {
+		err = c.checkRestore(next)
+	}
 	if err == nil {
 		c.view.registry = next
 	}
 	return err
 }
 
-func (c *Controller) admitFence(fence *ir.FenceTransaction) *ir.Error {
+func (c *Controller) admitFence(fence *ir.FenceTransaction, isInLog bool) *ir.Error {
 	next, err := c.parts.Revisions.ExtendByFence(c.getAdmittedRegistry(), fence, c.view.fenceTerm)
 	if err == nil {
 		err = c.parts.Revisions.CheckSupport(next)
+	}
+	if err == nil && !isInLog {
+		err = c.checkRestore(next)
 	}
 	if err == nil {
 		c.view.registry, c.view.fenceTerm = next, registry.Term(fence.Term)
 	}
 	return err
+}
+
+// SetRestoreCheck implements the method of statemachine.Restorable.
+func (c *Controller) SetRestoreCheck(check func(ir.Incarnation) *ir.Error) { c.restoreCheck = check }
+
+// checkRestore calls restoreCheck if next starts an incarnation of this ledger.
+func (c *Controller) checkRestore(next *registry.Registry) *ir.Error {
+	record, admitted := next.GetLedger(c.parts.Block.LedgerID), c.getAdmittedRegistry().GetLedger(c.parts.Block.LedgerID)
+	if c.restoreCheck == nil || admitted == nil || record.Incarnation <= admitted.Incarnation {
+		return nil
+	}
+	return c.restoreCheck(record.Incarnation)
 }
 
 // getAdmittedRestore returns the incarnation that the admitted revisions start, or 0.
