@@ -71,7 +71,12 @@ type election struct {
 func (r *Replica) startElectionTimer() {
 	r.election.timeout = minElectionTimeout + r.drawDuration(electionJitter)
 	// A group that starts together has no leader to wait for. PreVote protects one that exists.
-	r.scheduleCampaign(time.Duration(1+r.self.index)*campaignStagger + r.drawDuration(campaignStagger))
+	delay := time.Duration(1+r.self.index)*campaignStagger + r.drawDuration(campaignStagger)
+	if r.config.isOnOtherHost(r.self.name, r.members[0].name) {
+		// Placement has reserved a leader's CPU on the first member's host. That one may end its poll an interval later.
+		delay += maxPollInterval
+	}
+	r.scheduleCampaign(delay)
 }
 
 func (r *Replica) scheduleCampaign(delay time.Duration) {

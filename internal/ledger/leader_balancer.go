@@ -119,10 +119,10 @@ func (l *memberLoad) receiveReport(reader *wire.Reader, now time.Duration) error
 func (b *leaderBalancer) handleTick(r *Replica) {
 	now, successor, previousCommit := r.env.Elapsed(), b.successor, b.tickCommit
 	b.successor, b.tickCommit = nil, r.hardState.Commit
-	isRemote := func(peer *member) bool { return r.config.GetHost(peer.name) != r.config.GetHost(r.self.name) }
+	isRemote := func(peer *member) bool { return r.config.isOnOtherHost(peer.name, r.self.name) }
 	hasWork := now-r.election.growth.lastAt < balance.MaxSampleAge || r.getReportedLag() > 0
 	// Before rules version 4, a member may be of a release that lacks the frames.
-	if r.config.GetHost == nil || !slices.ContainsFunc(r.peers, isRemote) || !hasWork || !r.isLeading() ||
+	if !slices.ContainsFunc(r.peers, isRemote) || !hasWork || !r.isLeading() ||
 		r.proposer.isHolding() || !r.machine.HasRulesV4() {
 		return
 	}

@@ -237,3 +237,21 @@ func TestSignerOnABusyMachineIsReplacedWithoutATimeout(t *testing.T) {
 		}
 	})
 }
+
+func TestFirstMemberWinsTheElectionOfAGroupThatStarts(t *testing.T) {
+	runSeeds(t, 12, func(t *testing.T, seed uint64) {
+		g := newTestGroup(t, seed, 4+int(seed%4), useOwnHosts)
+		g.checkConvergence()
+		g.world.RunFor(time.Second)
+		for _, replica := range g.replicas {
+			g.world.PowerOff(replica.name)
+		}
+		for _, index := range g.world.Random().Perm(len(g.replicas)) {
+			g.world.RunFor(time.Duration(g.world.Random().Int64N(int64(time.Second))))
+			g.start(g.replicas[index])
+		}
+		if leader := g.waitForLeader(); leader != g.replicas[0] {
+			t.Fatalf("%s leads", leader.name)
+		}
+	})
+}

@@ -9,21 +9,6 @@ import (
 	"github.com/fallowmere/hopgate/registry"
 )
 
-// Expected CPU load of a process, in arbitrary units, with its share of the network stack
-// (journal/multi-machine.md).
-const (
-	replicaBaseLoad = 4.0
-	// replicaLinkLoad is per link of the ledger; hubFactor accounts for a hub's transit traffic.
-	replicaLinkLoad = 1.0
-	hubFactor       = 2.0
-	// leaderFactor applies to a ledger's first replica, which normally wins the first election.
-	leaderFactor = 1.5
-	// relayerLoadShare is a primary's load relative to a replica of the ledger.
-	relayerLoadShare = 0.5
-	// signerLinkLoad is per link direction that the process signs for.
-	signerLinkLoad = 0.25
-)
-
 // ErrTooFewHosts ends the error for a process that no host may hold.
 var ErrTooFewHosts = errors.New("add hosts")
 
@@ -54,41 +39,6 @@ func ListQuorumGroups(records *registry.Records) (groups []QuorumGroup) {
 	return groups
 }
 
-// estimateLoads returns the expected load of each process.
-func estimateLoads(records *registry.Records) map[string]float64 {
-	loads := map[string]float64{}
-	members := map[string][]string{}
-	for _, keySet := range records.KeySets {
-		members[keySet.Name] = keySet.Members
-	}
-	linkCounts := CountLinks(records.Links)
-	hubs := FindHubs(records)
-	for _, ledger := range records.Ledgers {
-		load := replicaBaseLoad + replicaLinkLoad*float64(linkCounts[ledger.ID])
-		if hubs[ledger.ID] {
-			load *= hubFactor
-		}
-		for _, replica := range members[ledger.Validators] {
-			loads[replica] = load
-		}
-		loads[members[ledger.Validators][0]] *= leaderFactor
-		primaries := ledger.GetPrimaryRelayers()
-		for _, primary := range primaries {
-			loads[primary] += relayerLoadShare * load / float64(len(primaries))
-		}
-	}
-	for _, link := range records.Links {
-		for _, keySets := range link.KeySets {
-			for _, keySet := range keySets {
-				for _, member := range members[keySet] {
-					loads[member] += signerLinkLoad
-				}
-			}
-		}
-	}
-	return loads
-}
-
 // placementGroup counts a group's placed members.
 type placementGroup struct {
 	QuorumGroup
@@ -103,13 +53,15 @@ type candidate struct {
 	siteExcess int
 	// neighborCount is the number of members of the process's groups on the host.
 	neighborCount int
-	loadPerCore   float64
+	// hubExcess is the number of the process's groups that the failure of two hub leaders' hosts could then stop.
+	hubExcess   int
+	loadPerCore float64
 }
 
 // chooseHosts adds one of hosts to chosen for each process of records that has none there. It takes the
 // processes in order of decreasing load, so that the hubs get the largest machines.
 func chooseHosts(records *registry.Records, hosts []Host, chosen map[string]*Host) error {
-	loads := estimateLoads(records)
+	loads, hubs := estimateLoads(records), newHubHosts(records)
 	hostLoads := map[*Host]float64{}
 	groups := map[string][]*placementGroup{}
 	for _, group := range ListQuorumGroups(records) {
@@ -121,6 +73,7 @@ func chooseHosts(records *registry.Records, hosts []Host, chosen map[string]*Hos
 	assignHost := func(name string, host *Host) {
 		chosen[name] = host
 		hostLoads[host] += loads[name]
+		hubs.addProcess(name, host)
 		for _, group := range groups[name] {
 			group.hostCounts[host]++
 			group.siteCounts[host.Site]++
@@ -136,7 +89,7 @@ func chooseHosts(records *registry.Records, hosts []Host, chosen map[string]*Hos
 	}
 	slices.SortStableFunc(unplaced, func(left, right string) int { return cmp.Compare(loads[right], loads[left]) })
 	for _, name := range unplaced {
-		host, err := chooseHost(name, loads[name], groups[name], hosts, hostLoads)
+		host, err := chooseHost(name, loads[name], groups[name], hosts, hostLoads, hubs)
 		if err != nil {
 			return err
 		}
@@ -166,7 +119,9 @@ func placeProcesses(records *registry.Records, hosts []Host, basePort int) error
 
 // chooseHost returns the best host whose failure stops none of groups. A group that tolerates no
 // failure gets one member per host.
-func chooseHost(name string, load float64, groups []*placementGroup, hosts []Host, hostLoads map[*Host]float64) (*Host, error) {
+func chooseHost(
+	name string, load float64, groups []*placementGroup, hosts []Host, hostLoads map[*Host]float64, hubs hubHosts,
+) (*Host, error) {
 	var best candidate
 	var fullGroup *placementGroup
 	for index := range hosts {
@@ -178,9 +133,13 @@ func chooseHost(name string, load float64, groups []*placementGroup, hosts []Hos
 			}
 			current.siteExcess += max(0, group.siteCounts[host.Site]+1-group.Tolerance)
 			current.neighborCount += group.hostCounts[host]
+			if hubs.canStopGroup(group, host) {
+				current.hubExcess++
+			}
 		}
 		if current.host != nil && (best.host == nil || cmp.Or(current.siteExcess-best.siteExcess,
-			current.neighborCount-best.neighborCount, cmp.Compare(current.loadPerCore, best.loadPerCore)) < 0) {
+			current.neighborCount-best.neighborCount, current.hubExcess-best.hubExcess,
+			cmp.Compare(current.loadPerCore, best.loadPerCore)) < 0) {
 			best = current
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/fallowmere/hopgate/internal/topology"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 func newHosts(count, siteCount int) (hosts []topology.Host) {
@@ -36,6 +37,29 @@ func TestNoHostOrSiteStopsAGroup(t *testing.T) {
 			}
 			if slices.Max(slices.Collect(maps.Values(siteCounts))) > group.Tolerance {
 				t.Errorf("%+v: %s tolerates %d failures and has the sites %v", shape, group.Name, group.Tolerance, siteCounts)
+			}
+		}
+	}
+}
+
+func TestLossOfTwoHubLeadersHostsStopsNoGroup(t *testing.T) {
+	for _, hostCount := range []int{16, 32, 64} {
+		options := newOptions(1)
+		options.Hosts = newHosts(hostCount, 1)
+		current := buildPreset(t, topology.PresetFallowmere, options).Registry
+		getHost := func(name string) string { return current.GetProcess(name).Host }
+		getReplicas := func(hub string) []string { return current.GetValidators(current.GetLedgerByName(hub).ID).Members }
+		for _, group := range topology.ListQuorumGroups(current.Records()) {
+			hostCounts := map[string]int{}
+			for _, member := range group.Members {
+				hostCounts[getHost(member)]++
+			}
+			for _, left := range getReplicas("hub-a") {
+				for _, right := range getReplicas("hub-b") {
+					if getHost(left) != getHost(right) && hostCounts[getHost(left)]+hostCounts[getHost(right)] > group.Tolerance {
+						t.Fatalf("on %d hosts, the loss of those of %s and %s stops %s", hostCount, left, right, group.Name)
+					}
+				}
 			}
 		}
 	}
@@ -131,10 +155,14 @@ func TestAgentLoadIsBoundedInALargeNetwork(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	served := map[string]map[string]bool{}
+	served, linkCounts := map[string]map[string]bool{}, map[[2]string]int{}
 	for _, ledger := range network.Manifest.Ledgers {
 		agents := slices.Clone(ledger.Relayers)
 		for _, profile := range network.Registry.GetOutbound(ledger.ID) {
+			key := [2]string{ledger.Name, profile.GetRelayers()[0]}
+			if linkCounts[key]++; linkCounts[key] > registry.LinksPerRelayer {
+				t.Fatalf("%s is the primary of over %d links of %s", key[1], registry.LinksPerRelayer, ledger.Name)
+			}
 			for _, keySet := range profile.KeySets {
 				agents = append(agents, keySet.Name)
 			}
