@@ -137,6 +137,16 @@ func TestOnlyAHolderThatWaitsForItsCPUIsBusy(t *testing.T) {
 	}
 }
 
+func TestHolderThatFillsItsOwnMachineMovesOnlyToALargerOne(t *testing.T) {
+	holder := Report{Load: actor.Load{Cores: 1, Utilization: 1, OwnCores: 0.8, RunQueueRatio: 2}, MeanUtilization: 1}
+	for coreCount, expected := range map[float64]Cause{1: CauseNone, 2: CauseSaturated} {
+		follower := Report{Load: actor.Load{Cores: coreCount, Utilization: 0.35 / coreCount, OwnCores: 0.3}}
+		if _, cause := ChooseTarget(&holder, []Candidate{{Report: follower, Cost: 0.5}}, rand.New(rand.NewPCG(1, 0))); cause != expected {
+			t.Errorf("with a follower on %g cores the cause is %q, expected %q", coreCount, cause, expected)
+		}
+	}
+}
+
 func TestReportRoundTrip(t *testing.T) {
 	load := actor.Load{Cores: 1.5, Utilization: 0.25, OwnCores: 0.125, RunQueueRatio: 7, LoopBusyFraction: 0.5}
 	for _, expected := range []Report{{}, new(Sampler).AddSample(load, time.Hour, time.Second/2, time.Hour)} {

@@ -16,6 +16,9 @@ const (
 	saturatedPressure                                 = 0.9
 	// A move must leave the pressure of its target pressureMargin below that of its source before the move.
 	pressureMargin = 0.1
+	// A holder that has more than maxOwnFraction of its machine's CPU use would fill an equal machine too, because the
+	// rest is mostly the kernel's and a tunnel's work for it.
+	maxOwnFraction = 0.6
 	// minWeight is the weight of a target that the role would fill, if that is still better.
 	minWeight = 0.01
 )
@@ -91,6 +94,9 @@ func ChooseTarget(holder *Report, candidates []Candidate, random Random) (id int
 	for index := range candidates {
 		candidate := &candidates[index]
 		reason, gain := cpuCause, maxPressure-candidate.getExpectedPressure()
+		if holder.OwnCores > maxOwnFraction*holder.Utilization*holder.Cores && candidate.Cores <= holder.Cores {
+			reason = CauseNone
+		}
 		if holder.isOutpacedBy(&candidate.Report, holder.LocalDelay) {
 			reason, gain = CauseSlow, max(1-candidate.getExpectedPressure(), minWeight)
 		} else if reason == CauseSaturated && candidate.hasShorterRunQueueThan(holder) {
