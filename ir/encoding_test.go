@@ -41,7 +41,7 @@ func newTransactions() []ir.Transaction {
 		&ir.ProtocolTransaction{Link: 2, Body: []byte("claim")},
 		&ir.RevisionTransaction{Revision: []byte("revision")},
 		&ir.LostDeliveryReport{Witness: 2, Checkpoint: ir.Checkpoint{Ledger: 1, Height: 7, Time: 9, Root: ir.Hash{3}}},
-		&ir.LoadReport{QueuedLinks: []ir.LinkID{2, 5}, BusyLedgers: []ir.LedgerID{3}},
+		&ir.LoadReport{QueuedLinks: []ir.LinkID{2, 5}, LateLedgers: []ir.LedgerID{1, 2}, BusyLedgers: []ir.LedgerID{3}},
 		&ir.LinkReport{Link: 5, Reporter: 2, Time: 9000, Fault: ir.LinkStalled, HeldSince: 7000, Delay: 3},
 		&ir.EvidenceDismissal{StatementHashes: []ir.Hash{{1}, {2}}},
 		&ir.RefusalReport{Refusal: ir.Refusal{Err: sampleError, Link: 2, ID: sampleID, Count: 7}},

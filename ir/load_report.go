@@ -23,26 +23,35 @@ const (
 // replaces the previous one. It is a hint without a certificate: it affects the pace of backlogs, and no outcome.
 // Its lists are in ascending order.
 type LoadReport struct {
-	// QueuedLinks has the links whose batches are late, or whose receiver is.
+	// QueuedLinks has the links whose batches are late.
 	QueuedLinks []LinkID `json:",omitempty"`
-	// BusyLedgers has the ledgers that use most of their CPU.
-	BusyLedgers []LedgerID `json:",omitempty"`
+	// LateLedgers has the ledgers that commit or apply their blocks late, and BusyLedgers those that use most of their CPU.
+	LateLedgers, BusyLedgers []LedgerID `json:",omitempty"`
 }
 
-// GetLoad returns the load of link, which ends at receiver.
-func (r *LoadReport) GetLoad(link LinkID, receiver LedgerID) Load {
-	if _, isQueued := slices.BinarySearch(r.QueuedLinks, link); isQueued {
+// GetLedgerLoad returns the load of the ledger with id.
+func (r *LoadReport) GetLedgerLoad(id LedgerID) Load {
+	if _, isLate := slices.BinarySearch(r.LateLedgers, id); isLate {
 		return LoadQueued
 	}
-	if _, isBusy := slices.BinarySearch(r.BusyLedgers, receiver); isBusy {
+	if _, isBusy := slices.BinarySearch(r.BusyLedgers, id); isBusy {
 		return LoadBusy
 	}
 	return LoadLow
 }
 
+// GetLinkLoad returns the highest load of link and of its two ends.
+func (r *LoadReport) GetLinkLoad(link LinkID, sender, receiver LedgerID) Load {
+	if _, isQueued := slices.BinarySearch(r.QueuedLinks, link); isQueued {
+		return LoadQueued
+	}
+	return max(r.GetLedgerLoad(sender), r.GetLedgerLoad(receiver))
+}
+
 // IsEqual reports whether r and other have the same lists.
 func (r *LoadReport) IsEqual(other *LoadReport) bool {
-	return slices.Equal(r.QueuedLinks, other.QueuedLinks) && slices.Equal(r.BusyLedgers, other.BusyLedgers)
+	return slices.Equal(r.QueuedLinks, other.QueuedLinks) && slices.Equal(r.LateLedgers, other.LateLedgers) &&
+		slices.Equal(r.BusyLedgers, other.BusyLedgers)
 }
 
 // Encode implements Transaction.
@@ -50,12 +59,15 @@ func (r *LoadReport) Encode() []byte { return r.Append(startTransaction(transact
 
 // Append appends the fields' canonical encoding.
 func (r *LoadReport) Append(buffer []byte) []byte {
-	return appendAscending(appendAscending(buffer, r.QueuedLinks), r.BusyLedgers)
+	return appendAscending(appendAscending(appendAscending(buffer, r.QueuedLinks), r.LateLedgers), r.BusyLedgers)
 }
 
 // ReadLoadReport reads what Append wrote.
 func ReadLoadReport(reader *wire.Reader) *LoadReport {
-	return &LoadReport{QueuedLinks: readAscending(reader, ReadLinkID), BusyLedgers: readAscending(reader, ReadLedgerID)}
+	return &LoadReport{
+		QueuedLinks: readAscending(reader, ReadLinkID),
+		LateLedgers: readAscending(reader, ReadLedgerID), BusyLedgers: readAscending(reader, ReadLedgerID),
+	}
 }
 
 func appendAscending[ID LinkID | LedgerID](buffer []byte, ids []ID) []byte {

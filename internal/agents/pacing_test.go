@@ -17,11 +17,11 @@ func TestLargeBacklogIsPaced(t *testing.T) {
 	f.reviseLink(func(link *registry.Link) { link.Paused = true })
 	f.send(20 * time.Second)
 	f.reviseLink(func(link *registry.Link) { link.Paused = false })
-	f.World.RunFor(4 * time.Second)
+	f.World.RunFor(2 * time.Second)
 	if executed := f.getOverview(destination).Totals.Executed; executed < f.savedCount/4 || executed > f.savedCount*3/4 {
-		t.Fatalf("%d of %d messages executed in 4 s, expected about half", executed, f.savedCount)
+		t.Fatalf("%d of %d messages executed in 2 s, expected about half", executed, f.savedCount)
 	}
-	f.waitForExecution(6 * time.Second)
+	f.waitForExecution(4 * time.Second)
 }
 
 // createBacklog leaves the batches of duration in the link's outbox, and resumes the link.

@@ -35,8 +35,14 @@ func (g *Gateway) GetArrivals(link ir.LinkID, now ir.Time) congestion.Arrivals {
 // GetLimits implements linkstate.Gateway.
 func (g *Gateway) GetLimits() *congestion.Table { return g.admission.GetLimits() }
 
-// GetQueueDelay implements linkstate.Gateway.
-func (g *Gateway) GetQueueDelay(link ir.LinkID) ir.Duration { return g.admission.GetQueueDelay(link) }
+// SetCurrentLoad implements linkstate.Gateway.
+func (g *Gateway) SetCurrentLoad(report ir.LoadReport) { g.admission.SetCurrentLoad(report) }
+
+// GetCurrentLoad implements linkquery.Server.
+func (g *Gateway) GetCurrentLoad() *ir.LoadReport { return g.admission.GetCurrentLoad() }
+
+// GetLoggedLoad implements linkstate.Gateway.
+func (g *Gateway) GetLoggedLoad() *ir.LoadReport { return g.source.GetLoadReport() }
 
 func (g *Gateway) listAvoidedLinks(now ir.Time) (avoided []inspect.AvoidedLink) {
 	for _, report := range g.links.ListReports() {

@@ -21,6 +21,7 @@ const (
 	kindStreamEnds
 	kindHead
 	kindWitnessed
+	kindLoad
 )
 
 const (
@@ -89,6 +90,8 @@ func Serve(server Server, request []byte) ([]byte, *ir.Error) {
 		for _, encoded := range server.ListWitnessedCheckpoints(ir.ReadLedgerID(reader)) {
 			response = wire.AppendBytes(response, encoded)
 		}
+	case kindLoad:
+		response = server.GetCurrentLoad().Append(response)
 	default:
 		reader.Fail("unknown kind %d", kind)
 	}

@@ -27,9 +27,10 @@ type advertisement struct {
 	epoch    uint32
 	sequence uint64
 	signer   int
-	// body has the encoded hints and reports. It is decoded only if the advertisement is new.
+	// body has the encoding of isBusy, hints and reports. It is decoded only if the advertisement is new.
 	body      []byte
 	signature ir.Signature
+	isBusy    bool
 	hints     []congestion.Hint
 	reports   []ir.LinkReport
 	// serial is the value of database.serial after its insertion.
@@ -60,7 +61,7 @@ func (a *advertisement) computeDigest(network ir.Hash) ir.Hash {
 
 // sign sets the body from the hints and reports, and the signature.
 func (a *advertisement) sign(current *registry.Registry, keyring ir.Keyring) (err error) {
-	a.body = wire.AppendUint(a.body, len(a.hints))
+	a.body = wire.AppendUint(wire.AppendBool(a.body, a.isBusy), len(a.hints))
 	for index := range a.hints {
 		a.body = a.hints[index].Append(a.body)
 	}
@@ -89,6 +90,7 @@ func (a *advertisement) verify(network ir.Hash, epoch *registry.Epoch, signature
 	}
 	a.body = slices.Clone(a.body) // The frame has other advertisements too.
 	reader := wire.NewReader(a.body)
+	a.isBusy = reader.Bool()
 	for range reader.Bounded(maxReportCount) {
 		a.hints = append(a.hints, congestion.ReadHint(reader, a.ledger))
 	}

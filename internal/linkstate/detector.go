@@ -14,7 +14,7 @@ const (
 	unreachableTickCount = 5
 	// stalledTickCount ticks with a heartbeat and without progress exceed the takeover by a standby agent.
 	stalledTickCount = 5
-	// A slow link gets lateStalledTickCount instead. An overloaded one advances in bursts, and each stop causes resends.
+	// A link that is slow or has a late end gets lateStalledTickCount. An overloaded one advances in bursts, and each stop causes resends.
 	lateStalledTickCount = 10 * ticksPerSecond
 	// A link is slow after slowTickCount ticks with a delay of at least slowDelay, unless that delay falls.
 	slowTickCount, slowDelay = 4, 2 * ir.Second
@@ -55,6 +55,9 @@ type detector struct {
 	// delay is that of the last sample, within a factor of two.
 	delay ir.Duration
 
+	// hasLateEnd is set while the sender or the receiver is late with its blocks, which explains a pause of the link.
+	hasLateEnd bool
+
 	last sample
 	// blockedTickCounts has, per queue, the consecutive samples with a head and without progress.
 	blockedTickCounts [queueCount]int
@@ -77,7 +80,7 @@ func (d *detector) recordSilence() {
 // recordSample is the tick of a link whose receiver has sent a heartbeat since the previous one.
 func (d *detector) recordSample(current sample) {
 	isBlocked, isStalled, maxBlockedCount := false, false, stalledTickCount
-	if d.fault == ir.LinkSlow {
+	if d.fault == ir.LinkSlow || d.hasLateEnd {
 		maxBlockedCount = lateStalledTickCount
 	}
 	for index, queue := range current {
@@ -95,7 +98,7 @@ func (d *detector) recordSample(current sample) {
 	case isStalled:
 		d.setFault(ir.LinkStalled, stoppedHoldTickCount)
 	case d.fault.IsStopped() && isBlocked:
-	case d.lateTickCount >= slowTickCount && !isBlocked:
+	case d.lateTickCount >= slowTickCount && (!isBlocked || d.hasLateEnd):
 		d.setFault(ir.LinkSlow, slowHoldTickCount)
 	case d.fault == 0:
 		d.relapseTicksLeft = max(d.relapseTicksLeft-1, 0)

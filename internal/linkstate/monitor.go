@@ -49,8 +49,9 @@ type Gateway interface {
 	GetArrivals(link ir.LinkID, now ir.Time) congestion.Arrivals
 	// GetLimits returns the table by which the leader refuses sends.
 	GetLimits() *congestion.Table
-	// GetQueueDelay returns how late any link of the network or its receiver is, or 0 below congestion.MinDelay.
-	GetQueueDelay(link ir.LinkID) ir.Duration
+	// SetCurrentLoad sets what the leader tells relayers. GetLoggedLoad returns the last applied report.
+	SetCurrentLoad(report ir.LoadReport)
+	GetLoggedLoad() *ir.LoadReport
 }
 
 // Config configures a Monitor.

@@ -40,7 +40,8 @@ func (*fixture) GetNextBatchTime(ir.LinkID, uint64) ir.Time             { return
 func (*fixture) FindLastBatch(ir.LinkID, uint64) uint64                 { return 0 }
 func (*fixture) ListLinkReports() []ir.LinkReport                       { return nil }
 func (*fixture) GetLags() (_, _ statemachine.Lag)                       { return }
-func (*fixture) GetQueueDelay(ir.LinkID) ir.Duration                    { return 0 }
+func (*fixture) SetCurrentLoad(ir.LoadReport)                           {}
+func (*fixture) GetLoggedLoad() *ir.LoadReport                          { return &ir.LoadReport{} }
 func (*fixture) GetArrivals(ir.LinkID, ir.Time) (_ congestion.Arrivals) { return }
 func (f *fixture) GetLimits() *congestion.Table                         { return &f.limits }
 func (f *fixture) GetRegistry() *registry.Registry                      { return f.Registry }

@@ -58,13 +58,14 @@ func (n *neighbour) isReachable() bool {
 	return n.session != 0 && n.silentTickCount < unreachableTickCount
 }
 
-func (n *neighbour) countTick() {
+func (n *neighbour) countTick(hasLateEnd bool) {
 	n.silentTickCount++
 	n.indirectTickCount++
 	for _, link := range n.links {
 		if n.silentTickCount >= unreachableTickCount {
 			link.detector.recordSilence()
 		} else if link.hasSample {
+			link.detector.hasLateEnd = hasLateEnd
 			link.detector.recordSample(link.sample)
 		}
 		link.hasSample = false

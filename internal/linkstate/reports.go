@@ -68,9 +68,10 @@ func (s *session) advertiseState() (isSigned bool) {
 	next := &advertisement{
 		ledger: config.Ledger, epoch: s.registry.GetValidators(config.Ledger).Active, sequence: uint64(s.now),
 		signer: s.findMember(config.Ledger, s.monitor.env.Name()), reports: s.listOwnReports(previous), hints: s.hints,
+		isBusy: s.busyTicksLeft > 0,
 	}
 	if previous != nil && previous.epoch == next.epoch {
-		if slices.Equal(previous.reports, next.reports) && slices.Equal(previous.hints, next.hints) {
+		if slices.Equal(previous.reports, next.reports) && slices.Equal(previous.hints, next.hints) && previous.isBusy == next.isBusy {
 			return false
 		}
 		next.sequence = min(max(next.sequence, previous.sequence+1), maxSequence)

@@ -43,6 +43,12 @@ type session struct {
 	measuredAt                    ir.Time
 	commitPosition, applyPosition uint64
 
+	// busyTicksLeft is positive while the leader is busy.
+	busyTicksLeft int
+	// load is the last result of summarizeLoad, and loggedLoad this session's last report in the log, or nil.
+	load       ir.LoadReport
+	loggedLoad *ir.LoadReport
+
 	nextFlushAt time.Duration
 	isFlushDue  bool
 }
@@ -111,10 +117,12 @@ func (s *session) handleTick() {
 	s.runEvent(func() {
 		s.tickCount++
 		for _, peer := range s.neighbours {
-			peer.countTick()
+			peer.countTick(s.hasLateEnd(peer))
 		}
+		s.measureCPU()
 		s.measureQueues()
 		s.advertiseState()
+		s.reportLoad()
 		s.logReports()
 		for _, peer := range s.neighbours {
 			s.sendHeartbeat(peer, peer.acknowledgedSerial)
@@ -132,6 +140,7 @@ func (s *session) scheduleFlush() {
 	env.After(max(s.nextFlushAt-env.Elapsed(), 0), func() {
 		s.isFlushDue, s.nextFlushAt = false, env.Elapsed()+minFlushInterval
 		s.runEvent(func() {
+			s.reportLoad()
 			s.logReports()
 			for _, peer := range s.neighbours {
 				if peer.isReachable() && peer.sentSerial < s.database.serial {

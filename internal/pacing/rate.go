@@ -9,8 +9,8 @@ import "github.com/fallowmere/hopgate/ir"
 const (
 	// AdjustmentInterval is the least time between two changes of a Rate.
 	AdjustmentInterval ir.Duration = 250
-	// SignalDelay is the time in which a change of a ledger's load reaches the leader of any other.
-	SignalDelay = ir.Second
+	// signalDelay is the time in which a change of a ledger's load reaches the leader of any other.
+	signalDelay = ir.Second
 	// A rate grows slowGrowthDivisor times more slowly near the capacity: while a ledger is busy, and for
 	// slowGrowthDelayCount feedback delays after a queue.
 	slowGrowthDivisor, slowGrowthDelayCount = 6, 6
@@ -27,7 +27,14 @@ type Limits struct {
 	FeedbackDelay ir.Duration
 }
 
-// Rate is the rate of one backlog. The zero value starts at its first Adjust. The names of its fields are a disk format.
+// GetFeedbackDelay returns the Limits.FeedbackDelay for a ledger with finalityDelay that the traffic reaches after lead.
+// A ledger replicates and verifies a batch long before a late finality, and its load shows that.
+func GetFeedbackDelay(lead, finalityDelay ir.Duration) ir.Duration {
+	return lead + min(finalityDelay, ir.Second) + signalDelay
+}
+
+// Rate is the rate of one backlog. The zero value starts at its first Adjust without a queue: an earlier queue is no
+// evidence against it. The names of its fields are a disk format.
 type Rate struct {
 	PerSecond int64
 	// UsedCount is the number of units that the caller has used since AdjustedAt.
@@ -40,19 +47,20 @@ type Rate struct {
 // Adjust applies load, and returns the units per second that the caller may use from now on.
 func (r *Rate) Adjust(load ir.Load, now ir.Time, limits Limits) int64 {
 	elapsed := now.Sub(r.AdjustedAt)
-	if r.PerSecond == 0 {
-		r.PerSecond, elapsed = limits.Initial, 0
-	} else if elapsed < AdjustmentInterval {
-		return r.getAllowance(limits)
-	}
 	switch {
+	case r.PerSecond == 0:
+		if load != ir.LoadQueued {
+			r.PerSecond = limits.Initial
+		}
+	case elapsed < AdjustmentInterval:
+		return r.getAllowance(limits)
 	case load == ir.LoadQueued:
-		if r.QueuedAt = now; now.Sub(r.ReducedAt) >= limits.FeedbackDelay {
+		if r.QueuedAt = now; r.ReducedAt == 0 || now.Sub(r.ReducedAt) >= limits.FeedbackDelay {
 			r.PerSecond, r.ReducedAt = max(r.PerSecond*reductionPercent/100, limits.Min), now
 		}
-	case elapsed > 0 && 2*r.UsedCount*int64(ir.Second)/int64(elapsed) >= r.getAllowance(limits): // An unused rate is untested.
+	case 2*r.UsedCount*int64(ir.Second)/int64(elapsed) >= r.getAllowance(limits): // An unused rate is untested.
 		period := limits.FeedbackDelay
-		if load == ir.LoadBusy || now.Sub(r.QueuedAt) < slowGrowthDelayCount*limits.FeedbackDelay {
+		if load == ir.LoadBusy || r.QueuedAt != 0 && now.Sub(r.QueuedAt) < slowGrowthDelayCount*limits.FeedbackDelay {
 			period *= slowGrowthDivisor
 		}
 		growth := r.PerSecond * growthPercent / 100 * int64(min(elapsed, limits.FeedbackDelay)) / int64(period)
@@ -67,5 +75,5 @@ func (r *Rate) getAllowance(limits Limits) int64 {
 	if r.QueuedAt == r.AdjustedAt {
 		return max(r.PerSecond/2, limits.Min)
 	}
-	return r.PerSecond
+	return max(r.PerSecond, limits.Min)
 }

@@ -18,7 +18,7 @@ const (
 	// In the last speedCheckPeriod of that timeout, a standby compares positions that are speedSampleInterval apart.
 	// It restarts the timeout if the link delivers at least minCatchUpSpeed times as fast as the batches were made.
 	speedCheckPeriod, speedSampleInterval = 3 * time.Second, time.Second
-	minCatchUpSpeed                       = 1.5
+	minCatchUpSpeed                       = 1.15
 	// noticeInterval is the least time between a primary's yield notices for one link.
 	noticeInterval = 500 * time.Millisecond
 	// A standby that must take over again within falseNoticePeriod of yielding ignores contention and the primary's

@@ -158,7 +158,7 @@ func (l *link) takeBackSubmissions() {
 func (l *link) handleRefusal(err *ir.Error) {
 	l.lastFailure.RecordError(err, true, l.host.Env.Elapsed())
 	l.takeBackSubmissions()
-	l.pacer.resetSpeed(l.host.Env.Elapsed())
+	l.pacer.backlog = nil
 	l.isSynced, l.isBackingOff, l.window = false, true, 1
 	backoff := min(max(2*l.backoff, minBackoff), maxBackoff)
 	if backoff == maxBackoff && l.backoff < maxBackoff {
@@ -218,7 +218,6 @@ func (l *link) handleProgress(progress linkquery.Inbound, polled poll) {
 		l.handleLoss()
 	}
 	l.finishRelease()
-	l.adjustPacing()
 	if !l.isActive {
 		l.watchProgress(hasAdvanced)
 	}

@@ -4,27 +4,21 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/pacing"
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
 )
 
-// A backlog that is delivered at once overloads the ledgers behind the link, and with them traffic that
-// was not late (journal/overload.md). A link therefore starts at catchUpSpeed times the speed at which its
-// sender made the batches, or minCatchUpBytesPerSecond if that is more, after a burst of pacingBurst.
+// A backlog that is delivered at once overloads the ledgers behind the link, and with them traffic that was not late
+// (journal/backlog-pacing.md). Its speed, in milliseconds of the sender's block time per second, therefore follows the
+// load of those ledgers. minSpeed is above real time, so no load and no report of one can stop a link.
 const (
-	catchUpSpeed             = 2.25
-	minCatchUpBytesPerSecond = 32 << 10
-	pacingBurst              = time.Second
-)
-
-// The speed doubles whenever a probe, which is one of the batches, becomes final on time. It starts again after a
-// late one. A probe follows a start after firstProbeDelay, and a doubling after probeInterval.
-const (
-	firstProbeDelay, probeInterval = 3 * time.Second, 500 * time.Millisecond
-	// maxProbeLag is how long after the receiver's finality delay and block interval a probe is late.
-	maxProbeLag      = 500 * time.Millisecond
-	maxDoublingCount = 16
-	// A batch with transit gets transitSpeed instead, because the ledgers behind the receiver may be slower.
-	transitSpeed = 2.7
+	initialSpeed, initialBusySpeed, minSpeed, maxSpeed = 2250, 1400, 1250, 1 << 26
+	// At initialSpeed a link may carry quietBytesPerSecond, however long its sender took to make them.
+	quietBytesPerSecond = 32 << 10
+	pacingBurst         = time.Second
+	// A backlog has ended after backlogTimeout in which the link has not waited for its pace and has not gained time.
+	backlogTimeout = 2 * time.Second
 )
 
 // pacer spaces a link's batches.
@@ -33,70 +27,75 @@ type pacer struct {
 	nextAt             time.Duration
 	lastCheckpointTime ir.Time
 	isWaiting          bool
-	// delayedUntil is the end of the last wait for nextAt.
-	delayedUntil time.Duration
+	// backlog is nil unless batches have had to wait for nextAt.
+	backlog *backlog
+}
 
-	doublingCount int
-	// hasTransitSpeed is set once a batch with transit has ended a doubled speed.
-	hasTransitSpeed bool
-	// probeSequence is the probe that was submitted at probeAt. If it is 0, the next one is due at probeAt.
-	probeSequence uint64
-	probeAt       time.Duration
+// backlog is the state of a link that is catching up.
+type backlog struct {
+	rate  pacing.Rate
+	speed int64
+	// laterLinks has the links after this one on the paths of the packets since the last adjustment.
+	laterLinks []ir.LinkID
+	// At the monotonic time sampledAt, the link's last batch had sampledCheckpointTime.
+	sampledAt             time.Duration
+	sampledCheckpointTime ir.Time
 }
 
 // recordBatch charges a submission of delivery.
 func (p *pacer) recordBatch(delivery *ir.Delivery, now time.Duration) {
-	if p.doublingCount > 0 && hasTransit(delivery) {
-		p.resetSpeed(now)
-		p.hasTransitSpeed = true
+	speed := int64(initialSpeed)
+	cost := min(max(delivery.Checkpoint.Time.Sub(p.lastCheckpointTime), 0).Std(), time.Second,
+		time.Duration(len(delivery.Body))*initialSpeed*time.Millisecond/quietBytesPerSecond)
+	if b := p.backlog; b != nil {
+		speed = b.speed
+		b.rate.UsedCount += cost.Milliseconds()
+		b.addLaterLinks(delivery)
 	}
-	speed := catchUpSpeed
-	if p.hasTransitSpeed {
-		speed = transitSpeed
-	}
-	interval := min(max(delivery.Checkpoint.Time.Sub(p.lastCheckpointTime), 0), ir.Second).Std()
-	cost := min(time.Duration(float64(interval)/speed),
-		time.Duration(len(delivery.Body))*time.Second/minCatchUpBytesPerSecond)
-	p.nextAt, p.lastCheckpointTime = max(p.nextAt, now-pacingBurst)+cost>>p.doublingCount, delivery.Checkpoint.Time
-	if p.probeSequence == 0 && now >= p.probeAt {
-		p.probeSequence, p.probeAt = delivery.Sequence, now
-	}
+	p.nextAt, p.lastCheckpointTime = max(p.nextAt, now-pacingBurst)+cost*1000/time.Duration(speed), delivery.Checkpoint.Time
 }
 
-// hasTransit reports whether the receiver forwards a packet of delivery. A probe shows nothing about the next links.
-func hasTransit(delivery *ir.Delivery) bool {
-	bundle, _ := ir.DecodeRawBundle(delivery.Body) // The receiver refuses a malformed body.
-	return slices.ContainsFunc(bundle.Packets, func(packet ir.RawPacket) bool {
-		return packet.Attempt.Path.Len() > len(packet.HopIndices)+1
-	})
-}
-
-func (p *pacer) resetSpeed(now time.Duration) {
-	p.doublingCount, p.probeSequence, p.probeAt = 0, 0, now+firstProbeDelay
-}
-
-// adjustSpeed takes the receiver's final sequence. probeTimeout is the time after which a probe is late.
-func (p *pacer) adjustSpeed(final uint64, probeTimeout, now time.Duration) {
-	switch {
-	case p.probeSequence == 0:
-	case final >= p.probeSequence && now <= p.probeAt+probeTimeout+tickInterval:
-		if p.delayedUntil >= p.probeAt { // Otherwise the probe has not tested the present speed.
-			p.doublingCount = min(p.doublingCount+1, maxDoublingCount)
+func (b *backlog) addLaterLinks(delivery *ir.Delivery) {
+	bundle, _ := delivery.DecodeRawBody() // The receiver refuses a malformed body.
+	for index := range bundle.Packets {
+		packet := &bundle.Packets[index]
+		links := packet.Attempt.Path.Links()
+		for _, id := range links[min(len(packet.HopIndices)+1, len(links)):] {
+			if !slices.Contains(b.laterLinks, id) {
+				b.laterLinks = append(b.laterLinks, id)
+			}
 		}
-		p.probeSequence, p.probeAt = 0, now+probeInterval
-	case now > p.probeAt+probeTimeout:
-		p.resetSpeed(now)
 	}
 }
 
-// adjustPacing runs after a poll of the receiver.
-func (l *link) adjustPacing() {
-	now, receiver := l.host.Env.Elapsed(), l.profile.To
-	if !l.isActive || l.base+uint64(l.sentCount) >= l.next {
-		l.pacer.resetSpeed(now)
-		return
+// adjustSpeed applies the report of the receiver of profile. The link's own queue is the backlog, and does not count.
+func (b *backlog) adjustSpeed(report *ir.LoadReport, profile *registry.Profile, current *registry.Registry, now ir.Time) {
+	load := max(report.GetLedgerLoad(profile.From.ID), report.GetLedgerLoad(profile.To.ID))
+	limits := pacing.Limits{
+		Initial: initialSpeed, Min: minSpeed, Max: maxSpeed, FeedbackDelay: pacing.GetFeedbackDelay(0, profile.To.FinalityDelay),
 	}
-	l.pacer.adjustSpeed(l.final, (receiver.FinalityDelay+receiver.BlockInterval).Std()+maxProbeLag, now)
+	for _, id := range b.laterLinks {
+		if later := current.GetProfile(id); later != nil {
+			load = max(load, report.GetLinkLoad(id, later.From.ID, later.To.ID))
+			limits.FeedbackDelay = max(limits.FeedbackDelay, pacing.GetFeedbackDelay(profile.To.FinalityDelay, later.To.FinalityDelay))
+		}
+	}
+	if load == ir.LoadBusy {
+		limits.Initial = initialBusySpeed
+	}
+	b.speed, b.laterLinks = b.rate.Adjust(load, now, limits), b.laterLinks[:0]
+}
+
+// checkBacklog reports whether the link still has a backlog.
+func (p *pacer) checkBacklog(now time.Duration) bool {
+	b := p.backlog
+	if b != nil && now-b.sampledAt >= backlogTimeout {
+		if gained := p.lastCheckpointTime.Sub(b.sampledCheckpointTime).Std(); !p.isWaiting && gained*1000 < minSpeed*(now-b.sampledAt) {
+			p.backlog = nil
+		}
+		b.sampledAt, b.sampledCheckpointTime = now, p.lastCheckpointTime
+	}
+	return p.backlog != nil
 }
 
 // acquirePacing reports whether delivery may be submitted now. If not, advance runs again when it may.
@@ -107,11 +106,37 @@ func (l *link) acquirePacing(delivery *ir.Delivery) bool {
 		return true
 	}
 	if !l.pacer.isWaiting {
-		l.pacer.isWaiting, l.pacer.delayedUntil = true, l.pacer.nextAt
+		l.pacer.isWaiting = true
 		l.host.Env.After(l.pacer.nextAt-now, func() {
 			l.pacer.isWaiting = false
 			l.advance()
 		})
 	}
+	// A ledger with earlier rules knows no load, so its links keep initialSpeed.
+	if l.pacer.backlog == nil && l.profile.To.HasRulesV4() {
+		l.pacer.backlog = &backlog{speed: initialSpeed, sampledAt: now, sampledCheckpointTime: l.pacer.lastCheckpointTime}
+		l.pacer.backlog.addLaterLinks(delivery)
+		l.receiver.pollLoad()
+	}
 	return false
+}
+
+// pollLoad adjusts the speed of the links that have a backlog, again and again while there is one.
+func (r *receiver) pollLoad() {
+	if r.isPollingLoad || !slices.ContainsFunc(r.links, func(l *link) bool { return l.pacer.backlog != nil }) {
+		return
+	}
+	r.isPollingLoad = true
+	r.ledger.GetLoad(func(report *ir.LoadReport, err *ir.Error) {
+		now := r.host.Env.Elapsed()
+		for _, served := range r.links {
+			if served.pacer.checkBacklog(now) && err == nil {
+				served.pacer.backlog.adjustSpeed(report, served.profile, r.host.Registry(), ir.Time(now.Milliseconds()))
+			}
+		}
+		r.host.Env.After(pacing.AdjustmentInterval.Std(), func() {
+			r.isPollingLoad = false
+			r.pollLoad()
+		})
+	})
 }

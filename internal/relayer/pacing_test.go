@@ -1,40 +1,50 @@
 package relayer
 
 import (
+	"math/rand/v2"
 	"testing"
-	"time"
 
+	"github.com/fallowmere/hopgate/internal/pacing"
+	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/protocol/standard"
 )
 
-func TestSpeedDoublesOnlyAfterATimelyProbeOfADelayedLink(t *testing.T) {
-	const submittedAt, probeTimeout = time.Minute, time.Second
-	for name, test := range map[string]struct {
-		delayedUntil, elapsed time.Duration
-		final                 uint64
-		expectedCount         int
-	}{
-		"final":       {submittedAt, probeTimeout, 1, 4},
-		"pending":     {submittedAt, probeTimeout, 0, 3},
-		"late":        {submittedAt, probeTimeout + 1, 0, 0},
-		"final late":  {submittedAt, 2 * probeTimeout, 1, 0},
-		"not delayed": {0, probeTimeout, 1, 3},
-	} {
-		p := pacer{doublingCount: 3, delayedUntil: test.delayedUntil}
-		p.recordBatch(&ir.Delivery{Sequence: 1}, submittedAt)
-		if p.adjustSpeed(test.final, probeTimeout, submittedAt+test.elapsed); p.doublingCount != test.expectedCount {
-			t.Errorf("%s: doublingCount is %d, expected %d", name, p.doublingCount, test.expectedCount)
-		}
+func TestSpeedOfABacklogFollowsTheLoadOnThePathsOfItsPackets(t *testing.T) {
+	description, err := topology.Parse([]byte(`
+ledgers: [{name: a, replicas: 4}, {name: hub, replicas: 4}, {name: b, replicas: 4}, {name: c, replicas: 4}]
+links:
+  - {between: [a, hub], protocol: light_client}
+  - {between: [hub, b], protocol: light_client}
+  - {between: [hub, c], protocol: light_client}`))
+	if err != nil {
+		t.Fatal(err)
 	}
-}
-
-func TestOnlyBatchesWithoutTransitKeepADoubledSpeed(t *testing.T) {
-	for path, expectedCount := range map[ir.Path]int{{2}: 3, {2, 4}: 0} {
-		attempt := ir.Attempt{Number: 1, Kind: ir.KindDeliver, Path: path}
-		bundle := ir.RawBundle{Packets: []ir.RawPacket{{Header: []byte("header"), Attempt: attempt}}}
-		p := pacer{doublingCount: 3}
-		if p.recordBatch(&ir.Delivery{Sequence: 1, Body: bundle.Encode()}, time.Minute); p.doublingCount != expectedCount {
-			t.Errorf("over the path %v doublingCount is %d, expected %d", path, p.doublingCount, expectedCount)
+	network, err := topology.Build(description, topology.Options{Protocols: standard.NewSet(), Random: rand.NewChaCha8([32]byte{})})
+	if err != nil {
+		t.Fatal(err)
+	}
+	const ownLink, laterLink, otherLink, hub, b, c = 2, 4, 6, 2, 3, 4
+	attempt := ir.Attempt{Number: 1, Kind: ir.KindDeliver, Path: ir.Path{ownLink, laterLink}}
+	bundle := ir.RawBundle{Packets: []ir.RawPacket{{Header: []byte("header"), Attempt: attempt}}}
+	for name, test := range map[string]struct {
+		report             ir.LoadReport
+		minSpeed, maxSpeed int64
+	}{
+		"its own queue":   {ir.LoadReport{QueuedLinks: []ir.LinkID{ownLink}}, 8 * initialSpeed, maxSpeed},
+		"another path":    {ir.LoadReport{QueuedLinks: []ir.LinkID{otherLink}, LateLedgers: []ir.LedgerID{c}}, 8 * initialSpeed, maxSpeed},
+		"a busy ledger":   {ir.LoadReport{BusyLedgers: []ir.LedgerID{b}}, initialBusySpeed + 1, 3 * initialSpeed},
+		"a late receiver": {ir.LoadReport{LateLedgers: []ir.LedgerID{hub}}, minSpeed, minSpeed},
+		"a later queue":   {ir.LoadReport{QueuedLinks: []ir.LinkID{laterLink}}, minSpeed, minSpeed},
+	} {
+		var paced backlog
+		for now := ir.Time(1); now < 10_000; now = now.Add(pacing.AdjustmentInterval) {
+			paced.addLaterLinks(&ir.Delivery{Body: bundle.Encode()})
+			paced.rate.UsedCount = paced.speed
+			paced.adjustSpeed(&test.report, network.Registry.GetProfile(ownLink), network.Registry, now)
+		}
+		if paced.speed < test.minSpeed || paced.speed > test.maxSpeed {
+			t.Errorf("%s: the speed is %d after 10 s, expected %d to %d", name, paced.speed, test.minSpeed, test.maxSpeed)
 		}
 	}
 }

@@ -17,7 +17,9 @@ type receiver struct {
 	ledger    *agent.Ledger
 	links     []*link
 	isPolling bool
-	tickCount int
+	// isPollingLoad is set from a request of the load until the next is due.
+	isPollingLoad bool
+	tickCount     int
 	// hasPolledEarly is set from pollEarly until the next tick.
 	hasPolledEarly bool
 	// submittedRevision is the last revision that was sent to the current leader, at the monotonic time submittedAt.

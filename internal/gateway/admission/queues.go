@@ -12,6 +12,7 @@ import (
 // queueView is the leader's side of congestion control.
 type queueView struct {
 	limits congestion.Table
+	load   ir.LoadReport
 	// meters has one for each outbound link, and the ledger's under link 0.
 	meters map[ir.LinkID]*congestion.Meter
 }
@@ -144,14 +145,8 @@ func (c *Controller) GetArrivals(link ir.LinkID, now ir.Time) congestion.Arrival
 // GetLimits implements the method of linkstate.Gateway.
 func (c *Controller) GetLimits() *congestion.Table { return &c.view.queues.limits }
 
-// GetQueueDelay implements the method of linkstate.Gateway.
-func (c *Controller) GetQueueDelay(link ir.LinkID) ir.Duration {
-	limits, profile := c.GetLimits(), c.parts.Block.Registry.GetProfile(link)
-	if profile == nil {
-		return 0
-	}
-	return max(limits.GetDelay(congestion.Queue{Kind: congestion.KindLink, Ledger: profile.From.ID, Link: link}),
-		limits.GetDelay(congestion.Queue{Kind: congestion.KindClaim, Ledger: profile.From.ID, Link: link}),
-		limits.GetDelay(congestion.Queue{Kind: congestion.KindCommit, Ledger: profile.To.ID}),
-		limits.GetDelay(congestion.Queue{Kind: congestion.KindApply, Ledger: profile.To.ID}))
-}
+// SetCurrentLoad implements the method of linkstate.Gateway.
+func (c *Controller) SetCurrentLoad(report ir.LoadReport) { c.view.queues.load = report }
+
+// GetCurrentLoad implements the method of linkquery.Server.
+func (c *Controller) GetCurrentLoad() *ir.LoadReport { return &c.view.queues.load }

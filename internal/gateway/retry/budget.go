@@ -75,16 +75,9 @@ func (s *Scheduler) ApplyLoadReport(report *ir.LoadReport) { s.state.Load = *rep
 // GetLoadReport returns the last applied report, which the caller must not modify.
 func (s *Scheduler) GetLoadReport() *ir.LoadReport { return &s.state.Load }
 
-// getLinkLoad returns the reported load of id. Nobody reports a settlement link, so it has that of its receiver's links.
 func (s *Scheduler) getLinkLoad(id ir.LinkID) ir.Load {
-	current, receiver := s.block.Registry, s.block.Registry.GetProfile(id).To.ID
-	if id.IsSettlement() && slices.ContainsFunc(s.state.Load.QueuedLinks, func(queued ir.LinkID) bool {
-		profile := current.GetProfile(queued)
-		return profile != nil && profile.To.ID == receiver
-	}) {
-		return ir.LoadQueued
-	}
-	return s.state.Load.GetLoad(id, receiver)
+	profile := s.block.Registry.GetProfile(id)
+	return s.state.Load.GetLinkLoad(id, profile.From.ID, profile.To.ID)
 }
 
 func (s *Scheduler) hasQueue(path ir.Path) bool {
@@ -95,20 +88,22 @@ func (s *Scheduler) hasQueue(path ir.Path) bool {
 func (s *Scheduler) openPace(path ir.Path, index int) *linkPace {
 	id, now := path[index], s.block.Time
 	pace := collections.OpenEntry(&s.state.Budget.Paces, id)
-	if pace.Height == s.block.Height && pace.Rate.PerSecond > 0 {
+	if pace.Height == s.block.Height && pace.Limit.PerSecond > 0 {
 		return pace
 	}
 	load := s.getLinkLoad(id)
 	if pace.DuplicateAt >= pace.Rate.AdjustedAt && pace.DuplicateAt != 0 {
 		load = ir.LoadQueued
 	}
-	maxRate := cmp.Or(int64(s.block.Registry.GetProfile(id).Link.RateLimit), maxPacedRate)
+	profile := s.block.Registry.GetProfile(id)
+	maxRate, finalityDelay := cmp.Or(int64(profile.Link.RateLimit), maxPacedRate), profile.To.FinalityDelay
 	minRate := min(minPacedRate, maxRate)
 	rate := pace.Rate.Adjust(load, now, pacing.Limits{
 		Initial: max(min(networkInitialRate/int64(len(s.block.Registry.Records().Ledgers)), maxRate/2), minRate),
 		Min:     minRate, Max: maxRate,
 		// A load behind a challenge window shows too late for any feedback.
-		FeedbackDelay: routing.SumFinalityDelays(s.block.Registry, ir.NewPath(path[:index+1]...)) + pacing.SignalDelay,
+		FeedbackDelay: pacing.GetFeedbackDelay(routing.SumFinalityDelays(s.block.Registry, ir.NewPath(path[:index+1]...))-finalityDelay,
+			finalityDelay),
 	})
 	burstTime := pacing.AdjustmentInterval + s.block.Ledger.BlockInterval
 	pace.Limit, pace.Height = quota.RateLimit{PerSecond: rate, Burst: 1 + rate*int64(burstTime)/int64(ir.Second)}, s.block.Height

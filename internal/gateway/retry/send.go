@@ -10,7 +10,7 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
-// lastingStopFactor times the floor up to a link's receiver is how long a stop must last before messages wait at their
+// lastingStopFactor times the floor before a link is how long a stop must last before messages wait at their
 // source. That costs them a few such floors, which a shorter stop is not worth.
 const lastingStopFactor = 3
 
@@ -74,7 +74,10 @@ func (s *Scheduler) isBehindLastingStop(stream *Stream, path ir.Path, deadline i
 			continue
 		}
 		// After the stop, the message must still reach the link, and the pace must find its rate.
-		lead := routing.GetFloor(current, ir.NewPath(path[:index+1]...)) - current.GetProfile(id).Link.ChallengeWindow
+		lead := s.block.Ledger.FinalityDelay
+		if index > 0 {
+			lead = routing.GetFloor(current, ir.NewPath(path[:index]...))
+		}
 		// The report may be false until an answer to the attempts that followed it would have arrived.
 		confirmedAt := link.StoppedAt.Add(s.GetRoundTrip(path))
 		if now >= link.StoppedAt.Add(lastingStopFactor*lead) &&
