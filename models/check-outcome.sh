@@ -26,7 +26,7 @@ check_property SOURCE_FAILS safety 1
 
 model=$(dirname "$model")/routing.pml
 check_property ALL_RULES liveness 0
-for variant in REPORTS_STOP_TIMEOUT REPORTS_OUTRANK_ANSWERS NO_PROBES; do
+for variant in REPORTS_STOP_TIMEOUT REPORTS_OUTRANK_ANSWERS NO_PROBES QUEUE_WITHOUT_TIMER QUEUE_STOPS_RESENDS; do
 	check_property "$variant" liveness 1
 done
 

@@ -7,6 +7,10 @@
  * The message must settle all the same. A timeout fires only once the attempt is lost, since an early one only adds
  * an attempt.
  *
+ * The message may start withheld behind a reported stop. Both paths may be reported with a queue for good, as those of
+ * two full ledgers or of a lying hub are. A queue postpones the resend of an overdue message until a timer fires, and
+ * leaves the base rate to every resend. With -DQUEUE_WITHOUT_TIMER and -DQUEUE_STOPS_RESENDS it does not.
+ *
  * With -DREPORTS_STOP_TIMEOUT a link that is reported as stopped has no timeout, with -DREPORTS_OUTRANK_ANSWERS an
  * answer does not refute a report, and with -DNO_PROBES a failed path is never probed. Each loses the message.
  */
@@ -23,6 +27,7 @@ byte goodPath, path, lossCount, reportCount;
 byte recorded[2];
 bool isReportedStopped[2], hasRefutedReport[2];
 bool isInTransit = true;
+bool hasQueue, hasWaited;
 
 #ifdef REPORTS_OUTRANK_ANSWERS
 #define REPORTED(p) (isReportedStopped[p] -> DOWN : WORKING)
@@ -31,8 +36,13 @@ bool isInTransit = true;
 #endif
 #define CONDITION(p) (recorded[p] > REPORTED(p) -> recorded[p] : REPORTED(p))
 #define IS_BEST(p) (CONDITION(p) <= CONDITION(1 - p))
+#ifdef QUEUE_STOPS_RESENDS
+#define HAS_TOKENS (!hasQueue)
+#else
+#define HAS_TOKENS true
+#endif
 
-inline resend(next) { path = next; state = sent; isInTransit = true }
+inline resend(next) { path = next; state = sent; isInTransit = true; hasWaited = false }
 
 /* An answered probe over the message's path shows that its attempt is lost. */
 inline answerProbe(p) {
@@ -54,9 +64,14 @@ end:	do
 		state = overdue;
 		recorded[path] = DOWN
 	}
-	:: atomic { state == overdue && CONDITION(1 - path) < CONDITION(path) -> resend(1 - path) }
-	:: atomic { state == queued && IS_BEST(0) && CONDITION(0) != DOWN -> resend(0) }
-	:: atomic { state == queued && IS_BEST(1) && CONDITION(1) != DOWN -> resend(1) }
+#ifndef QUEUE_WITHOUT_TIMER
+	:: atomic { state == overdue && !hasWaited -> hasWaited = true }
+#endif
+	:: atomic { state == overdue && CONDITION(1 - path) < CONDITION(path) && (!hasQueue || hasWaited) && HAS_TOKENS ->
+		resend(1 - path)
+	}
+	:: atomic { state == queued && IS_BEST(0) && CONDITION(0) != DOWN && HAS_TOKENS -> resend(0) }
+	:: atomic { state == queued && IS_BEST(1) && CONDITION(1) != DOWN && HAS_TOKENS -> resend(1) }
 	od
 }
 
@@ -103,6 +118,14 @@ end:	do
 init {
 	atomic {
 		select (goodPath : 0 .. 1);
+		if
+		:: hasQueue = true
+		:: skip
+		fi;
+		if
+		:: state = queued; isInTransit = false; isReportedStopped[0] = true; isReportedStopped[1] = true
+		:: skip
+		fi;
 		run Source();
 		run Network();
 #ifndef NO_PROBES

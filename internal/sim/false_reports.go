@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 // falseReportInterval is the longest time between two false reports of one link.
@@ -15,7 +17,19 @@ func (s *simulation) injectFalseReports() bool {
 	return true
 }
 
-// startFalseReports logs random reports of one link on every ledger, until the returned function is called.
+// drawFalseLoad returns a queue on the link of profile, or on every ledger. The last one stays until the true load changes.
+func (s *simulation) drawFalseLoad(profile *registry.Profile) *ir.LoadReport {
+	load := &ir.LoadReport{QueuedLinks: []ir.LinkID{profile.ID}}
+	if drawElement(s, false, true) {
+		for _, l := range s.ledgers {
+			load.LateLedgers = append(load.LateLedgers, l.id)
+		}
+		slices.Sort(load.LateLedgers)
+	}
+	return load
+}
+
+// startFalseReports logs random reports of one link and of the load on every ledger, until the returned function is called.
 // The leaders' monitors withdraw each false fault, so the link also flaps.
 func (s *simulation) startFalseReports() (stop func()) {
 	profile := drawElement(s, s.Registry.GetOutbound(s.drawLedger().id)...)
@@ -31,9 +45,13 @@ func (s *simulation) startFalseReports() (stop func()) {
 			Fault:     drawElement(s, 0, ir.LinkUnreachable, ir.LinkStalled, ir.LinkSlow),
 			HeldSince: drawElement[ir.Time](s, 0, ir.MaxTime), Delay: drawElement(s, 0, ir.Second, ir.Hour),
 		}
+		load := s.drawFalseLoad(profile)
 		for _, l := range s.ledgers {
 			if leader := s.GetLeader(l.id); leader != "" {
-				s.World.Post(leader, func() { s.GetReplica(leader).Include(report.Encode()) })
+				s.World.Post(leader, func() {
+					s.GetReplica(leader).Include(report.Encode())
+					s.GetReplica(leader).Include(load.Encode())
+				})
 			}
 		}
 		s.World.After(s.drawDuration(falseReportInterval), logReport)
