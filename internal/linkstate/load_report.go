@@ -30,7 +30,7 @@ func (s *session) summarizeLoad() (report ir.LoadReport) {
 		for _, hint := range advertised.hints {
 			switch {
 			case s.gateway.GetLimits().GetDelay(hint.Queue) < congestion.MinDelay:
-			case hint.Kind == congestion.KindLink:
+			case hint.Link != 0:
 				report.QueuedLinks = append(report.QueuedLinks, hint.Link)
 			default:
 				report.LateLedgers = append(report.LateLedgers, hint.Ledger)
