@@ -3,6 +3,7 @@ package signature
 import (
 	"crypto/sha256"
 	"hash/maphash"
+	"math"
 	"slices"
 	"sync"
 
@@ -16,8 +17,8 @@ import (
 // DefaultCacheSize is the number of valid signatures that a replica remembers per generation.
 const DefaultCacheSize = 1 << 15
 
-// maxRememberedBatch is the largest batch whose signatures enter the cache. A leader checks a
-// transaction alone at admission and again with its block; what a block adds is seldom seen again.
+// maxRememberedBatch is the largest batch of VerifyGroups whose signatures enter the cache. A leader checks a
+// transaction at admission and again with its block; what a block adds is seldom seen again.
 const maxRememberedBatch = 32
 
 // maxExpandedKeys bounds the cache of decompressed keys.
@@ -94,6 +95,13 @@ func (v *Verifier) VerifyBatch(checks []Check) []bool {
 // VerifyGroups is VerifyBatch of the concatenated groups, for a caller that needs only the first
 // invalid check of each group: the later ones may be reported as invalid without being verified.
 func (v *Verifier) VerifyGroups(groups [][]Check) []bool {
+	return v.verifyGroups(groups, maxRememberedBatch)
+}
+
+// RememberValid is VerifyGroups for a caller that will ask again. The valid checks enter the cache, however many.
+func (v *Verifier) RememberValid(groups [][]Check) { v.verifyGroups(groups, math.MaxInt) }
+
+func (v *Verifier) verifyGroups(groups [][]Check, maxRememberedCount int) []bool {
 	checkCount := 0
 	for _, checks := range groups {
 		checkCount += len(checks)
@@ -109,7 +117,7 @@ func (v *Verifier) VerifyGroups(groups [][]Check) []bool {
 			valid[index] = pending[pendingIndex].isValid
 		}
 	}
-	if len(pending) > maxRememberedBatch {
+	if len(pending) > maxRememberedCount {
 		return valid
 	}
 	v.mutex.Lock()

@@ -128,6 +128,14 @@ func (b *Batch) getValidEpoch(keySet *registry.KeySet, number uint32) (*registry
 	return epoch, nil
 }
 
+// ListSignatures returns the signatures that Verify will verify.
+func (b *Batch) ListSignatures() (checks []signature.Check) {
+	for _, result := range b.pending {
+		checks = append(checks, result.checks...)
+	}
+	return checks
+}
+
 // Verify verifies the signatures of the checks added since its last call.
 func (b *Batch) Verify() { VerifyBatches(b.Signatures, b) }
 

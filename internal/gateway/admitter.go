@@ -23,6 +23,11 @@ func (g *Gateway) Admit(encoded []byte, now ir.Time) statemachine.Admission {
 	return g.admission.Admit(encoded, now)
 }
 
+// AdmitUnverified implements statemachine.DeferringMachine.
+func (g *Gateway) AdmitUnverified(encoded []byte, now ir.Time) statemachine.Admission {
+	return g.admission.AdmitUnverified(encoded, now)
+}
+
 // FlushReports implements statemachine.Machine.
 func (g *Gateway) FlushReports(now ir.Time) (reports [][]byte, hasMore bool) {
 	return g.admission.FlushReports(now)

@@ -60,7 +60,9 @@ func (r *Replica) receiveRequest(from agentRoute, frame []byte) error {
 			reply(nil, r.newNotLeaderError())
 		}
 	case request.Kind == clientwire.KindSubmit:
-		r.proposer.offerTransaction(submission{transaction: request.Payload, refuse: func(refusal *ir.Error) { reply(nil, refusal) }})
+		r.proposer.offerTransaction(submission{
+			transaction: request.Payload, agent: from.name, refuse: func(refusal *ir.Error) { reply(nil, refusal) },
+		})
 	case request.Kind == clientwire.KindQuery:
 		r.answerWhenCurrent(from, request, reply, func() { reply(r.machine.Query(request.Payload)) })
 	case request.Kind == clientwire.KindCertify:

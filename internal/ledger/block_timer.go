@@ -92,10 +92,14 @@ func (p *proposer) advanceBlockTimer() {
 	p.scheduler.SetOrigin(-time.Millisecond/4 - r.config.FinalityDelay.Std() - r.clock.stampOffset)
 	p.planBlock(r.env.Elapsed())
 	p.closeDueBlocks(r.env.Elapsed())
-	if p.openEntry.getDeadline(never, 0) <= r.env.Elapsed() {
-		p.replicateBlocks()
+	p.offloadChecks(p.openEntry.getDeadline(never, 0))
+	entryDeadline := never // The end of the offloaded checks is an event.
+	if !p.checks.isOffloaded {
+		if p.openEntry.getDeadline(never, 0) <= r.env.Elapsed() {
+			p.replicateBlocks()
+		}
+		entryDeadline = p.openEntry.getDeadline(p.plan.closeAt, p.getEntrySpan())
 	}
-	entryDeadline := p.openEntry.getDeadline(p.plan.closeAt, p.getEntrySpan())
 	r.setDeadline(&p.timer, min(entryDeadline, p.getEmptyBlockDeadline(), cmp.Or(p.reportsDueAt, never)), nil)
 }
 

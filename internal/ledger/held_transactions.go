@@ -2,9 +2,10 @@ package ledger
 
 import "github.com/fallowmere/hopgate/ir"
 
-// submission is a transaction with the callbacks of its submitter. done is nil for an agent.
+// submission is a transaction with the callbacks of its submitter. An agent has a name, and a client has done.
 type submission struct {
 	transaction []byte
+	agent       string
 	done        func(response []byte, err *ir.Error)
 	refuse      func(*ir.Error)
 }
@@ -24,7 +25,7 @@ func (p *proposer) offerTransaction(offered submission) {
 	size := len(offered.transaction) + pendingOverhead
 	switch {
 	case !p.isHolding() && len(held.submissions) == 0:
-		if refusal := r.admitTransaction(offered.transaction, offered.done); refusal != nil {
+		if refusal := p.admitSubmission(offered); refusal != nil {
 			offered.refuse(refusal)
 		}
 	case held.byteCount >= r.config.MaxUncommittedBytes:
@@ -40,7 +41,7 @@ func (p *proposer) offerTransaction(offered submission) {
 func (p *proposer) admitHeldTransactions() {
 	for held := &p.held; len(held.submissions) > 0 && !p.isHolding(); {
 		next := held.submissions[0]
-		refusal := p.replica.admitTransaction(next.transaction, next.done)
+		refusal := p.admitSubmission(next)
 		held.submissions[0], held.submissions = submission{}, held.submissions[1:]
 		if held.byteCount -= len(next.transaction) + pendingOverhead; refusal != nil {
 			next.refuse(refusal)

@@ -47,6 +47,7 @@ type proposer struct {
 	scheduler schedule.Scheduler
 	openBlock openBlock
 	plan      blockPlan
+	checks    deferredChecks
 
 	// The last len(openEntry.blocks) proposals are not in the log yet.
 	proposals []proposal
@@ -182,6 +183,7 @@ func (p *proposer) replicateBlocks() {
 	if blockCount == 0 {
 		return
 	}
+	p.dropInvalidTransactions()
 	entries := p.openEntry.encodeEntries(r.machine.HasRulesV4())
 	firstIndex := r.proposeEntries(entries...)
 	held := p.proposals[len(p.proposals)-blockCount:]

@@ -49,6 +49,13 @@ func (r *Replica) newNotLeaderError() *ir.Error {
 // admitTransaction adds a transaction to the open block or returns its refusal. done is nil for an
 // agent's transaction.
 func (r *Replica) admitTransaction(transaction []byte, done func([]byte, *ir.Error)) *ir.Error {
+	return r.admitWith(r.machine.Admit, transaction, done)
+}
+
+// admitFunction is Machine.Admit or a variant of it.
+type admitFunction func(transaction []byte, now ir.Time) statemachine.Admission
+
+func (r *Replica) admitWith(admit admitFunction, transaction []byte, done func([]byte, *ir.Error)) *ir.Error {
 	p := &r.proposer
 	if !p.isActive {
 		return r.newNotLeaderError()
@@ -69,7 +76,7 @@ func (r *Replica) admitTransaction(transaction []byte, done func([]byte, *ir.Err
 	if err := p.checkLoad(submitter, len(transaction), done != nil); err != nil {
 		return err
 	}
-	admission := r.machine.Admit(transaction, r.getBlockTime(now))
+	admission := p.admitOrRecheck(admit, transaction, r.getBlockTime(now))
 	if err := r.checkUnprovenBlocks(admission.Incarnation); err != nil {
 		return err
 	}

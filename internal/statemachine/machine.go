@@ -72,6 +72,8 @@ type Admission struct {
 	Incarnation ir.Incarnation
 	// Work estimates what Include adds to Result.Work.
 	Work int
+	// Deferred is set only by DeferringMachine.AdmitUnverified, and never with Err.
+	Deferred *DeferredCheck
 }
 
 // MaxBlockWork bounds the sum of Admission.Work in a block of several transactions.

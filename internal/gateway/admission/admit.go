@@ -107,6 +107,10 @@ func (c *Controller) ExtendAdmission(pending []statemachine.Block) {
 
 // Admit implements the method of statemachine.Machine.
 func (c *Controller) Admit(encoded []byte, now ir.Time) statemachine.Admission {
+	return c.admitTransaction(encoded, now, false)
+}
+
+func (c *Controller) admitTransaction(encoded []byte, now ir.Time, mayDefer bool) statemachine.Admission {
 	c.view.now = now
 	batch := c.parts.Decoder.NewBatch(c.parts.Block.Registry, now)
 	prepared := c.parts.Decoder.DecodeTransaction(batch, encoded)
@@ -120,8 +124,12 @@ func (c *Controller) Admit(encoded []byte, now ir.Time) statemachine.Admission {
 				err = c.admitClientTransaction(transaction, work, now, false)
 			}
 		case *ir.Delivery:
-			if err = c.checkDelivery(batch, &prepared, transaction, now); err == nil {
+			if err = c.checkDelivery(batch, &prepared, transaction, now, mayDefer); err == nil {
 				timing, work = c.admitDelivery(transaction, now)
+				if mayDefer && len(batch.ListSignatures()) > 0 {
+					deferred := c.deferCheck(batch, prepared, transaction, now)
+					return statemachine.Admission{Include: encoded, Timing: timing, Work: work, Deferred: deferred}
+				}
 			}
 		case *ir.CursorTransaction:
 			err = c.parts.Links.CheckCursor(transaction.Cursor, now)

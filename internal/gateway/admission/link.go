@@ -1,6 +1,8 @@
 package admission
 
 import (
+	"cmp"
+
 	"github.com/fallowmere/hopgate/internal/gateway/links"
 	"github.com/fallowmere/hopgate/internal/gateway/prepare"
 	"github.com/fallowmere/hopgate/internal/gateway/producers"
@@ -45,6 +47,14 @@ func (l *linkAdmission) addBatch(sequence uint64) {
 	}
 }
 
+// resetCursor sets the cursor to what the batches of pending will reach from cursor.
+func (l *linkAdmission) resetCursor(cursor uint64, pending []uint64) {
+	l.cursor, l.pendingBatches = cursor, nil
+	for _, sequence := range pending {
+		l.addBatch(sequence)
+	}
+}
+
 func (c *Controller) checkPause(link ir.LinkID) *ir.Error {
 	if c.parts.Block.Registry.GetProfile(link).Link.Paused || c.parts.Block.Ledger.Paused && !link.IsSettlement() {
 		return ir.Errorf(ir.CodePaused, "%s or its receiver is paused", c.parts.Block.Registry.FormatLink(link))
@@ -76,9 +86,9 @@ func (c *Controller) checkDelay(delivery *ir.Delivery, link *linkAdmission, now 
 }
 
 // checkDelivery drops a repeat by an integer comparison, before any hashing or signature check.
-// It sets prepared.checkpoint.
+// It sets prepared.Checkpoint and prepared.Check. With mayDefer, the signatures stay pending in batch.
 func (c *Controller) checkDelivery(
-	batch *verifier.Batch, prepared *prepare.Transaction, delivery *ir.Delivery, now ir.Time,
+	batch *verifier.Batch, prepared *prepare.Transaction, delivery *ir.Delivery, now ir.Time, mayDefer bool,
 ) *ir.Error {
 	link := c.getLinkAdmission(delivery.Link)
 	record := c.parts.Block.Registry.GetProfile(delivery.Link).Link
@@ -97,12 +107,18 @@ func (c *Controller) checkDelivery(
 		return ir.AsError(err, ir.CodeMalformed)
 	}
 	prepared.Checkpoint = checkpoint
-	result := batch.AddEvidence(delivery.Link, checkpoint, delivery.Evidence)
-	batch.Verify()
-	if result.Err != nil {
-		return result.Err
+	prepared.Check = batch.AddEvidence(delivery.Link, checkpoint, delivery.Evidence)
+	if !mayDefer {
+		batch.Verify()
 	}
-	return c.parts.Block.Protocols[record.Protocol].CheckDelivery(c.speculate(delivery.Link, now), checkpoint)
+	if prepared.Check.Err != nil {
+		return prepared.Check.Err
+	}
+	stateErr := c.parts.Block.Protocols[record.Protocol].CheckDelivery(c.speculate(delivery.Link, now), checkpoint)
+	if stateErr != nil {
+		batch.Verify() // A forgery is logged as one.
+	}
+	return cmp.Or(prepared.Check.Err, stateErr)
 }
 
 // admitDelivery adds a checked delivery to the view and returns its timing and its work.
@@ -110,13 +126,16 @@ func (c *Controller) admitDelivery(delivery *ir.Delivery, now ir.Time) (_ statem
 	link := c.getLinkAdmission(delivery.Link)
 	bundle, _ := delivery.DecodeRawBody() // a malformed body costs what decoded of it
 	if c.parts.Block.Registry.GetProfile(delivery.Link).Link.RateLimit > 0 {
-		link.packetBudget.Add(-int64(max(len(bundle.Packets), 1)))
+		link.packetBudget.Add(-countCharged(&bundle))
 	}
 	c.chargeSampledForgeries(delivery, &bundle, now)
 	c.meterPackets(bundle.Packets, now)
 	link.addBatch(delivery.Sequence)
 	return c.getBatchTiming(delivery, &bundle), producers.EstimateWork(len(delivery.Body), len(bundle.Packets))
 }
+
+// countCharged returns what a batch counts against its link's rate limit.
+func countCharged(bundle *ir.RawBundle) int64 { return int64(max(len(bundle.Packets), 1)) }
 
 // ChargeForgeries replaces the estimate of an applied delivery's forged signatures with signatureCount.
 func (c *Controller) ChargeForgeries(delivery *ir.Delivery, signatureCount int, now ir.Time) {
@@ -142,10 +161,7 @@ func (c *Controller) FinishDelivery(id ir.LinkID, cursor uint64, err *ir.Error) 
 	pending := link.pendingBatches[1:]
 	link.pendingBatches, link.isStale = pending, true
 	if err != nil {
-		link.cursor, link.pendingBatches = cursor, nil
-		for _, sequence := range pending {
-			link.addBatch(sequence)
-		}
+		link.resetCursor(cursor, pending)
 	}
 }
 

@@ -31,6 +31,14 @@ type reportLimit struct {
 
 // reportRefusal returns the transaction that logs a refusal at admission, or nil.
 func (c *Controller) reportRefusal(transaction ir.Transaction, err *ir.Error, now ir.Time) []byte {
+	if limit := c.countRefusal(transaction, err); limit != nil {
+		return c.takeReport(limit, now)
+	}
+	return nil
+}
+
+// countRefusal adds a refusal to the next report of its kind. It returns nil if the refusal is not logged.
+func (c *Controller) countRefusal(transaction ir.Transaction, err *ir.Error) *reportLimit {
 	if !prepare.IsLogged(transaction, err) {
 		return nil
 	}
@@ -46,7 +54,7 @@ func (c *Controller) reportRefusal(transaction ir.Transaction, err *ir.Error, no
 	if limit.count++; limit.count == 1 {
 		limit.first = prepare.DescribeRefusal(transaction, err)
 	}
-	return c.takeReport(limit, now)
+	return limit
 }
 
 // FlushReports implements the method of statemachine.Machine.
