@@ -50,7 +50,8 @@ type Environment interface {
 	After(delay time.Duration, callback func()) Timer
 	// Offload runs work concurrently with the actor, then done as an event.
 	Offload(work, done func())
-	// GetLoad returns the CPU use of about the last second. It makes no system call.
+	// GetLoad returns the CPU use of about the last second, or of up to 5 s after a pause in the calls.
+	// It makes no system call.
 	GetLoad() Load
 	// Random returns the process's random source. It is not for keys.
 	Random() *rand.Rand

@@ -10,8 +10,8 @@ import (
 	"github.com/fallowmere/hopgate/internal/actor"
 )
 
-// meanIntervalCount is the number of intervals that GetMeanLoad covers.
-const meanIntervalCount = 10
+// meanPeriod is the least time that GetMeanLoad covers.
+const meanPeriod = 10 * time.Second
 
 // limit is a bound of the process's CPU: its affinity mask, or the quota of a control group.
 type limit struct {
@@ -73,7 +73,9 @@ func divideTimes(dividend, divisor time.Duration) float64 {
 // Meter measures the intervals between the calls of Measure. The zero value is valid, and safe for concurrent use.
 type Meter struct {
 	loopBusyTime atomic.Int64
-	loads        atomic.Pointer[loads]
+	// isWatched is set by GetLoad, and cleared by Measure.
+	isWatched atomic.Bool
+	loads     atomic.Pointer[loads]
 
 	mutex  sync.Mutex
 	kernel kernelCounters
@@ -86,8 +88,8 @@ type loads struct{ latest, mean actor.Load }
 // AddLoopBusyTime reports the duration of an event.
 func (m *Meter) AddLoopBusyTime(duration time.Duration) { m.loopBusyTime.Add(int64(duration)) }
 
-// Measure ends an interval and starts the next one.
-func (m *Meter) Measure() {
+// Measure ends an interval and starts the next one. It returns that interval's load, and whether GetLoad was called in it.
+func (m *Meter) Measure() (load actor.Load, wasWatched bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	var usage syscall.Rusage
@@ -98,19 +100,26 @@ func (m *Meter) Measure() {
 		limits: m.kernel.readLimits(), takenAt: time.Now(),
 	}
 	m.addReading(current)
+	return m.getLoads().latest, m.isWatched.Swap(false)
 }
 
 func (m *Meter) addReading(current reading) {
+	for len(m.readings) > 1 && current.takenAt.Sub(m.readings[1].takenAt) >= meanPeriod {
+		m.readings = m.readings[1:]
+	}
 	if count := len(m.readings); count > 0 {
 		m.loads.Store(&loads{latest: current.getLoadSince(&m.readings[count-1]), mean: current.getLoadSince(&m.readings[0])})
 	}
-	m.readings = append(m.readings[max(len(m.readings)+1-meanIntervalCount, 0):], current)
+	m.readings = append(m.readings, current)
 }
 
 // GetLoad returns the load of the last interval. It is zero before the second call of Measure.
-func (m *Meter) GetLoad() actor.Load { return m.getLoads().latest }
+func (m *Meter) GetLoad() actor.Load {
+	m.isWatched.Store(true)
+	return m.getLoads().latest
+}
 
-// GetMeanLoad returns the load of the last 10 intervals.
+// GetMeanLoad returns the load of the last intervals that cover 10 s.
 func (m *Meter) GetMeanLoad() actor.Load { return m.getLoads().mean }
 
 func (m *Meter) getLoads() loads {

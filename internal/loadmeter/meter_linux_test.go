@@ -68,7 +68,7 @@ func TestChangedLimitsMakeTheMachineUnknown(t *testing.T) {
 	}
 }
 
-func TestMeanLoadCoversTenIntervals(t *testing.T) {
+func TestMeanLoadCoversTenSeconds(t *testing.T) {
 	var meter Meter
 	for second := range 31 {
 		cpuTime := time.Duration(min(second, 25)) * time.Second
@@ -100,6 +100,17 @@ func TestCountersAgreeWithProcfs(t *testing.T) {
 	}
 	if total := meter.kernel.readRunQueueTime(); total < time.Duration(mainThread.WaitingNanoseconds) {
 		t.Errorf("the threads waited %v, expected at least the %d ns of the main thread", total, mainThread.WaitingNanoseconds)
+	}
+}
+
+func TestMeasureReportsACallOfGetLoadOnce(t *testing.T) {
+	var meter Meter
+	meter.GetLoad()
+	for _, expected := range []bool{true, false} {
+		meter.GetMeanLoad()
+		if _, wasWatched := meter.Measure(); wasWatched != expected {
+			t.Errorf("wasWatched is %t, expected %t", wasWatched, expected)
+		}
 	}
 }
 

@@ -17,6 +17,9 @@ const (
 	// threadRetention is how long a process keeps threads that it does not need. Each change stops all threads.
 	threadRetention = 20 * time.Second
 	loadInterval    = time.Second
+	// A measurement costs about 0.3 ms, so a process whose load nobody reads makes fewer, unless it uses busyCores.
+	unwatchedLoadInterval = 5 * time.Second
+	busyCores             = 0.15
 )
 
 // defaultThreadCount is the Go runtime's choice, which respects the CPU affinity and the quota.
@@ -43,7 +46,8 @@ func (n *node) followLoad(ctx context.Context, limits resources) {
 	isFixed, minCount := os.Getenv("GOMAXPROCS") != "", limits.threadCount
 	scaler := threadScaler{count: min(minCount, defaultThreadCount), minCount: minCount, maxCount: defaultThreadCount}
 	var currentSlice time.Duration
-	for n.loadMeter.Measure(); ; scaler.updateCount(n.loadMeter.GetLoad(), loadInterval) {
+	n.loadMeter.Measure()
+	for interval := loadInterval; ; {
 		if !isFixed {
 			runtime.GOMAXPROCS(scaler.count)
 		}
@@ -55,9 +59,13 @@ func (n *node) followLoad(ctx context.Context, limits resources) {
 			currentSlice = slice
 			setTimeSlice(slice)
 		}
-		if !timeutil.Sleep(ctx, loadInterval) {
+		if !timeutil.Sleep(ctx, interval) {
 			return
 		}
-		n.loadMeter.Measure()
+		load, wasWatched := n.loadMeter.Measure()
+		scaler.updateCount(load, interval)
+		if interval = unwatchedLoadInterval; wasWatched || n.isLeader.Load() || load.OwnCores >= busyCores {
+			interval = loadInterval
+		}
 	}
 }
