@@ -61,7 +61,7 @@ type forgedPair struct {
 	pair
 	forger               forger
 	isDeferred, isLogged map[string]bool
-	sentCount            uint64
+	sentCounts           [beta + 1]uint64
 }
 
 func startForgedPair(t *testing.T) *forgedPair {
@@ -89,18 +89,21 @@ links: [{between: [alpha, beta], protocol: light_client}]`))
 	return n
 }
 
-// runLoad makes both ledgers send for duration. The transactions on beta follow the deliveries in its blocks.
+// sendMessage requires that the send gets its own response, although a forgery leaves its block.
+func (n *forgedPair) sendMessage(source ir.LedgerID) {
+	n.sentCounts[source]++
+	expected := n.sentCounts[source]
+	n.Submit(source, n.signSend(source, "payload"), func(response ir.Response) {
+		if len(response.Results) != 1 || response.Results[0].Sent[0].Sequence != expected {
+			n.t.Errorf("the send on ledger %d has the response %+v, expected sequence %d", source, response, expected)
+		}
+	})
+}
+
 func (n *forgedPair) runLoad(duration time.Duration) {
 	for range duration / (20 * time.Millisecond) {
-		n.sentCount++
-		expected := n.sentCount
-		for _, source := range []ir.LedgerID{alpha, beta} {
-			n.Submit(source, n.signSend(source, "payload"), func(response ir.Response) {
-				if len(response.Results) != 1 || response.Results[0].Sent[0].Sequence != expected {
-					n.t.Errorf("the send on ledger %d has the response %+v, expected sequence %d", source, response, expected)
-				}
-			})
-		}
+		n.sendMessage(alpha)
+		n.sendMessage(beta)
 		n.World.RunFor(20 * time.Millisecond)
 	}
 }
@@ -127,6 +130,7 @@ func (n *forgedPair) forgeNextDelivery(isFollowed bool) {
 				n.forger.env.Send(to, frame)
 			}
 		})
+		n.World.After(time.Millisecond, func() { n.sendMessage(beta) })
 		return false
 	}
 }
@@ -156,8 +160,8 @@ func TestForgedDeliveryIsAdmittedOnceAndNeverLogged(t *testing.T) {
 		if count := getOverview(beta).Refusals[ir.CodeInvalidSignature]; count != 2 {
 			t.Errorf("beta has logged %d invalid signatures, expected 2", count)
 		}
-		if totals := getOverview(alpha).Totals; totals.Settled != n.sentCount || totals.Retried != 0 {
-			t.Errorf("alpha has settled %d messages with %d retries, expected %d with 0", totals.Settled, totals.Retried, n.sentCount)
+		if totals := getOverview(alpha).Totals; totals.Settled != n.sentCounts[alpha] || totals.Retried != 0 {
+			t.Errorf("alpha has settled %d messages with %d retries, expected %d with 0", totals.Settled, totals.Retried, n.sentCounts[alpha])
 		}
 		if size := n.GetReplica(n.GetLeader(beta)).GetStatus().UncommittedBytes; size != 0 {
 			t.Errorf("beta has %d uncommitted bytes, expected 0", size)
