@@ -21,18 +21,18 @@ func SetProducerLimits(t *testing.T, producerCount, responseBytes uint64) {
 // CountHeldShares returns the number of shares that unsettled or waiting messages and deferred callbacks hold.
 func (g *Gateway) CountHeldShares() int {
 	shares := &g.state.Shares
-	count := len(shares.Backlog.Owners.Used) + len(shares.Groups.Used) + len(g.state.Retry.Groups.Used)
+	count := shares.Backlog.Owners.Used.Len() + shares.Groups.Used.Len() + g.state.Retry.Groups.Used.Len()
 	for _, quota := range shares.Backlog.Destinations {
-		count += len(quota.Used)
+		count += quota.Used.Len()
 	}
 	for _, quota := range g.state.EarlyBytes {
-		count += len(quota.Used)
+		count += quota.Used.Len()
 	}
 	for _, application := range g.state.Applications {
-		count += len(application.Deferrals.Bytes.Used) + len(application.Deferrals.CallbackBytes.Used)
+		count += application.Deferrals.Bytes.Used.Len() + application.Deferrals.CallbackBytes.Used.Len()
 	}
 	for _, link := range g.state.Outbound {
-		count += len(link.Reserve.Charges.Used)
+		count += link.Reserve.Charges.Used.Len()
 	}
 	// A closed channel counts until it is deleted.
 	if g.state.OwnedChannels.Total != uint64(len(persist.AppendKeys(nil, g.block.Store, []byte{persist.PrefixClosedChannel}, math.MaxInt))) {
@@ -48,5 +48,5 @@ func (g *Gateway) EarnRetryCredits(owner string) uint64 {
 	for range 32_000 {
 		retry.RewardRetry(group, &backlog.Message{First: inspect.AttemptStatus{Number: 2}}, 2)
 	}
-	return g.state.Shares.RetryCredits.Used[owner]
+	return g.state.Shares.RetryCredits.Used.Get(owner)
 }

@@ -116,7 +116,7 @@ func (p *proposer) checkLoad(submitter string, size int, isClient bool) *ir.Erro
 // hasRoom reports whether the share of submitter takes size more bytes. It always takes one transaction.
 // A transaction without a submitter has no share, and is left to Admit.
 func (p *proposer) hasRoom(submitter string, size, maxBytes int) bool {
-	used := p.uncommittedShares.Used[submitter]
+	used := p.uncommittedShares.Used.Get(submitter)
 	return submitter == "" || used == 0 ||
 		share.Allows(uint64(maxBytes), uint64(p.uncommittedBytes), used, uint64(size))
 }

@@ -26,17 +26,18 @@ func Allows(limit, total, used, amount uint64) bool {
 
 // Quota is the amounts that the owners of one limit hold.
 type Quota struct {
-	Total uint64 `json:",omitempty"`
-	// Used has no zero values, so its size depends only on the current owners.
-	Used map[string]uint64 `json:",omitempty"`
+	Total uint64  `json:",omitempty"`
+	Used  Amounts `json:",omitzero"`
 }
 
 // GetShare returns how much of limit owner may hold now.
-func (q *Quota) GetShare(owner string, limit uint64) uint64 { return Get(limit, q.Total-q.Used[owner]) }
+func (q *Quota) GetShare(owner string, limit uint64) uint64 {
+	return Get(limit, q.Total-q.Used.Get(owner))
+}
 
 // Allows reports whether owner may add amount.
 func (q *Quota) Allows(owner string, amount, limit uint64) bool {
-	return Allows(limit, q.Total, q.Used[owner], amount)
+	return Allows(limit, q.Total, q.Used.Get(owner), amount)
 }
 
 // Add charges amount to owner, whatever its share.
@@ -44,21 +45,14 @@ func (q *Quota) Add(owner string, amount uint64) {
 	if amount == 0 {
 		return
 	}
-	if q.Used == nil {
-		q.Used = map[string]uint64{}
-	}
-	q.Used[owner] += amount
+	q.Used.set(owner, q.Used.Get(owner)+amount)
 	q.Total += amount
 }
 
 // Release gives back amount, or all that owner holds if that is less.
 func (q *Quota) Release(owner string, amount uint64) {
-	used := q.Used[owner]
-	if amount < used {
-		q.Used[owner] = used - amount
-	} else {
-		delete(q.Used, owner)
-	}
+	used := q.Used.Get(owner)
+	q.Used.set(owner, used-min(amount, used))
 	q.Total -= min(amount, used)
 }
 
@@ -69,7 +63,7 @@ func (q *Quota) Scale(numerator, denominator uint64) {
 	}
 	previous := *q
 	*q = Quota{}
-	for owner, used := range previous.Used {
+	for owner, used := range previous.Used.All() {
 		high, low := bits.Mul64(used, numerator)
 		scaled, _ := bits.Div64(high, low, denominator)
 		q.Add(owner, scaled)
@@ -79,7 +73,7 @@ func (q *Quota) Scale(numerator, denominator uint64) {
 // FindLargestOwner returns the owner that holds most, and the lowest name among equals.
 func (q *Quota) FindLargestOwner() (largest string) {
 	var maxUsed uint64
-	for owner, used := range q.Used {
+	for owner, used := range q.Used.All() {
 		if used > maxUsed || used == maxUsed && owner < largest {
 			largest, maxUsed = owner, used
 		}

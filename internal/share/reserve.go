@@ -17,7 +17,7 @@ func getExcess(size, limit uint64) uint64 { return size - min(size, limit-limit/
 // Allows reports whether owner may add amount.
 func (r *Reserve) Allows(owner string, amount, size, limit uint64) bool {
 	before, after := getExcess(size, limit), getExcess(size+amount, limit)
-	return after == 0 || Allows(limit/4, before, min(r.Charges.Used[owner], before), after-before)
+	return after == 0 || Allows(limit/4, before, min(r.Charges.Used.Get(owner), before), after-before)
 }
 
 // Add charges amount, which size does not include yet, to owner.
@@ -32,8 +32,8 @@ func (r *Reserve) AllowsMember(owner, member string, amount, size, limit uint64)
 	if after == 0 {
 		return true
 	}
-	usedByOwner := min(r.Charges.Used[owner], before)
-	used := min(r.Members[owner].Used[member], usedByOwner)
+	usedByOwner := min(r.Charges.Used.Get(owner), before)
+	used := min(r.Members[owner].Used.Get(member), usedByOwner)
 	// The owner's share shrinks as other owners add, and another owner can name the member falsely. Neither may
 	// exclude a member that holds little.
 	free, usedInTotal := limit/4-min(after, limit/4), min(r.sumMemberCharges(member), before)
@@ -48,7 +48,7 @@ func (r *Reserve) AllowsMember(owner, member string, amount, size, limit uint64)
 
 func (r *Reserve) sumMemberCharges(member string) (sum uint64) {
 	for _, members := range r.Members {
-		sum += members.Used[member]
+		sum += members.Used.Get(member)
 	}
 	return sum
 }
@@ -71,7 +71,7 @@ func (r *Reserve) AddMember(owner, member string, amount, size, limit uint64) {
 func (r *Reserve) Resize(size, limit uint64) {
 	r.Charges.Scale(getExcess(size, limit), r.Charges.Total)
 	for owner, members := range r.Members {
-		members.Scale(r.Charges.Used[owner], members.Total)
+		members.Scale(r.Charges.Used.Get(owner), members.Total)
 		if r.Members[owner] = members; members.Total == 0 {
 			delete(r.Members, owner)
 		}

@@ -22,14 +22,14 @@ func TestOwnersAtTheirSharesLeaveRoomAndGiveAllBack(t *testing.T) {
 		if !quota.Allows("other", expected/4, limit) {
 			t.Errorf("%d owners hold %d of %d, and another is refused", ownerCount, quota.Total, limit)
 		}
-		for owner, used := range quota.Used {
+		for owner, used := range quota.Used.All() {
 			if used+3 < expected || used > expected+3 {
 				t.Errorf("one of %d owners holds %d, expected %d", ownerCount, used, expected)
 			}
 			quota.Release(owner, 1)
 			quota.Release(owner, limit)
 		}
-		if quota.Total != 0 || len(quota.Used) != 0 {
+		if quota.Total != 0 || quota.Used.Len() != 0 {
 			t.Errorf("the released quota is %+v, expected it to be empty", quota)
 		}
 	}
@@ -56,7 +56,7 @@ func TestReserveStopsOneOwnerBeforeTheLimit(t *testing.T) {
 		size -= limit / 8
 		reserve.Resize(size, limit)
 	}
-	if reserve.Resize(limit/2, limit); len(reserve.Charges.Used) != 0 {
+	if reserve.Resize(limit/2, limit); reserve.Charges.Used.Len() != 0 {
 		t.Fatalf("the charges below the reserve are %v, expected none", reserve.Charges.Used)
 	}
 }

@@ -26,7 +26,7 @@ func (c *Controller) checkClientLoad(client string, now ir.Time) *ir.Error {
 	admitted := &c.view.clients
 	delay := c.parts.Block.Ledger.FinalityDelay + c.parts.Block.Ledger.BlockInterval
 	maxPending := pendingWorkSlack + uint64(estimatedWorkRate.PerSecond*int64(delay)/int64(ir.Second))
-	if admitted.pending.Used[client] >= maxPending || !admitted.rate.HasTokens(client, now, estimatedWorkRate) ||
+	if admitted.pending.Used.Get(client) >= maxPending || !admitted.rate.HasTokens(client, now, estimatedWorkRate) ||
 		!c.parts.Producers.HasWorkTokens(client, now) {
 		return producers.NewOverloadError(client)
 	}

@@ -123,13 +123,13 @@ func (h *Host) runCallbackPass(application *Application, queue statemachine.Queu
 func (h *Host) CheckCallbackQuota(application *Application, owner string) *ir.Error {
 	quota, limit := &application.state.Deferrals.CallbackBytes, h.block.Limits.DeferredBytes
 	// No callback is ever refused, so other owners can hold more than the whole limit. A sixteenth is guaranteed.
-	if quota.Used[owner] <= limit/16 || h.block.Work.GetClass() == block.WorkCallbacks ||
+	if quota.Used.Get(owner) <= limit/16 || h.block.Work.GetClass() == block.WorkCallbacks ||
 		quota.Allows(owner, 1, limit) {
 		return nil
 	}
 	return ir.Errorf(ir.CodeBacklogFull,
 		"application %q has deferred %d bytes of outcome callbacks for %q, whose share of the limit is %d",
-		application.name, quota.Used[owner], owner, quota.GetShare(owner, limit))
+		application.name, quota.Used.Get(owner), owner, quota.GetShare(owner, limit))
 }
 
 // restrictCallback returns the context for the outcome callback of the message with sequence.

@@ -111,7 +111,7 @@ func (d *Destination) storeWaiting(
 		}
 		return ir.Errorf(ir.CodeBacklogFull,
 			"%d bytes from %s wait for %s, its share of the limit is %d; the source will resend the message",
-			quota.Used[owner], owner, awaited, quota.GetShare(owner, limit))
+			quota.Used.Get(owner), owner, awaited, quota.GetShare(owner, limit))
 	}
 	quota.Add(owner, uint64(len(record)))
 	sequence := header.ID.Sequence

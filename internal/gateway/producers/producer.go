@@ -143,7 +143,7 @@ func (t *Table) registerProducer(p *producer) {
 // checkProducerShares says whether the sender's shares have room for p and for another response.
 func (t *Table) checkProducerShares(p *producer) *ir.Error {
 	shares := t.shares
-	switch count := shares.Producers.Used[p.sender]; {
+	switch count := shares.Producers.Used.Get(p.sender); {
 	case !p.isKnown && t.state.ProducerCount >= MaxProducers:
 		return ir.Errorf(ir.CodeBacklogFull,
 			"the ledger remembers %d producers already; send through an existing one", MaxProducers)
@@ -154,7 +154,7 @@ func (t *Table) checkProducerShares(p *producer) *ir.Error {
 	case !shares.Responses.Allows(p.sender, responseOverhead, MaxResponseBytes):
 		return ir.Errorf(ir.CodeBacklogFull,
 			"client %q has %d bytes of stored responses, which is its share; acknowledge them or let them expire",
-			p.sender, shares.Responses.Used[p.sender])
+			p.sender, shares.Responses.Used.Get(p.sender))
 	}
 	return nil
 }

@@ -11,7 +11,22 @@ type Backlog struct {
 	Owners share.Quota
 	// Destinations has each owner's bytes for one destination.
 	Destinations map[ir.LedgerID]*share.Quota
+
+	// recent has values of Destinations at the index of their key, or nil.
+	recent []*share.Quota
 }
+
+// findDestination returns the value of destination in Destinations, or nil.
+func (b *Backlog) findDestination(destination ir.LedgerID) *share.Quota {
+	b.recent = append(b.recent, make([]*share.Quota, max(int(destination)+1-len(b.recent), 0))...)
+	if b.recent[destination] == nil {
+		b.recent[destination] = b.Destinations[destination]
+	}
+	return b.recent[destination]
+}
+
+// IsZero lets the JSON option omitzero omit a Backlog that never had an owner.
+func (b *Backlog) IsZero() bool { return b.Destinations == nil }
 
 // AddBytes charges owner for size bytes to destination.
 func (b *Backlog) AddBytes(owner string, destination ir.LedgerID, size uint64) {
@@ -19,12 +34,16 @@ func (b *Backlog) AddBytes(owner string, destination ir.LedgerID, size uint64) {
 		return
 	}
 	b.Owners.Add(owner, size)
-	collections.OpenEntry(&b.Destinations, destination).Add(owner, size)
+	quota := b.findDestination(destination)
+	if quota == nil {
+		quota = collections.OpenEntry(&b.Destinations, destination)
+	}
+	quota.Add(owner, size)
 }
 
 // ReleaseBytes undoes AddBytes.
 func (b *Backlog) ReleaseBytes(owner string, destination ir.LedgerID, size uint64) {
-	if quota := b.Destinations[destination]; quota != nil {
+	if quota := b.findDestination(destination); quota != nil {
 		b.Owners.Release(owner, size)
 		quota.Release(owner, size)
 	}
@@ -45,9 +64,9 @@ func (b *Backlog) CheckBytes(owner string, destination ir.LedgerID, size, total,
 	if total+size <= limit/2 { // Both shares are then larger, whoever holds the bytes.
 		return nil
 	}
-	used, usedForDestination := b.Owners.Used[owner], uint64(0)
+	used, usedForDestination := b.Owners.Used.Get(owner), uint64(0)
 	if quota := b.Destinations[destination]; quota != nil {
-		usedForDestination = quota.Used[owner]
+		usedForDestination = quota.Used.Get(owner)
 	}
 	switch ownerLimit := share.Get(limit, total-used); {
 	case !share.Allows(limit, total, used, size):

@@ -39,7 +39,7 @@ func (s *Scheduler) hasRetryTokens(owner string) bool {
 		return budget.Refill(s.block.Time, retryRate.PerSecond, burst) > 0
 	}
 	shares := s.shares
-	return shares.RetryCredits.Used[owner] > 0 || shares.Retries.HasTokens(owner, s.block.Time, retryRate)
+	return shares.RetryCredits.Used.Get(owner) > 0 || shares.Retries.HasTokens(owner, s.block.Time, retryRate)
 }
 
 // takeRetryTokens charges owner for an attempt of message. Probes and tests do not wait for tokens.
@@ -66,7 +66,7 @@ func (s *Scheduler) addRetryCredit(owner string, message *backlog.Message) {
 	// An owner spends credits only in its next failure, so the largest holder yields to one that needs them now.
 	const limit = maxRetryTokens * 4 / 3
 	if !credits.Allows(owner, uint64(gain), limit) {
-		if largest := credits.FindLargestOwner(); credits.Used[largest] > credits.Used[owner] {
+		if largest := credits.FindLargestOwner(); credits.Used.Get(largest) > credits.Used.Get(owner) {
 			credits.Release(largest, uint64(2*gain))
 		}
 	}

@@ -141,7 +141,7 @@ func (s *Source) checkOutChannel(plan *sendPlan, c *outChannel, header *ir.Heade
 		return ir.Errorf(ir.CodeRolledBack, "%[1]s was restored, and lost blocks may have sent on any ordered channel "+
 			"of %[2]s; find what is missing, then run `hopgate ledger reconcile %[1]s --channels`",
 			s.block.Ledger.Name, c.owner)
-	case !c.isCounted && s.state.OwnedChannels.Used[c.owner]+plan.newChannelCount >= MaxOwnedChannels:
+	case !c.isCounted && s.state.OwnedChannels.Used.Get(c.owner)+plan.newChannelCount >= MaxOwnedChannels:
 		return ir.Errorf(ir.CodeBacklogFull, "%s has %d ordered channels that are closed or have unsettled messages, "+
 			"which is the limit; retry later, or remove closed ones with `hopgate channel delete`",
 			c.owner, MaxOwnedChannels)
