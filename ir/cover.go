@@ -44,8 +44,8 @@ func ReadCover(reader *wire.Reader) *Cover {
 // Extend returns a copy of hop with the anchor's evidence and the same receipts, or nil if c does not cover hop.
 // It verifies nothing: the evidence may be that of another key set.
 func (c *Cover) Extend(network Hash, hop *Hop) *Hop {
-	layout := ParseQuorumLayout(c.Evidence)
-	if !hop.IsCoverable() || c.Anchor.Ledger != hop.Checkpoint.Ledger || !layout.hasEpochsOf(hop.Layout) {
+	if !hop.IsCoverable() || c.Anchor.Ledger != hop.Checkpoint.Ledger ||
+		!ParseQuorumLayout(c.Evidence).hasEpochsOf(hop.Layout) {
 		return nil
 	}
 	root, remaining := c.FirstRoot, c.BodyHashes
@@ -55,15 +55,38 @@ func (c *Cover) Extend(network Hash, hop *Hop) *Hop {
 		}
 		root = hashLink(root, remaining.getHash(0))
 	}
-	extended := *hop
-	extended.Evidence, extended.Layout, extended.Cover = c.Evidence, layout, nil
-	if len(remaining) > 0 {
-		if !c.Anchor.canFollow(hop.Checkpoint) {
-			return nil
-		}
-		extended.setCoverPath(network, &coverPath{bodyHashes: remaining, anchor: c.Anchor})
+	if len(remaining) > 0 && !c.Anchor.canFollow(hop.Checkpoint) {
+		return nil
 	}
+	extended := *hop
+	extended.Cover = nil
+	extended.replaceEvidence(network, c.Evidence, remaining, c.Anchor)
 	return &extended
+}
+
+// CanAdoptEvidence reports whether the evidence of newer can replace the hop's own with a cover path of at most
+// MaxForwardedCoverLength steps. One call of BuildCover must have counted both, and newer first.
+func (h *Hop) CanAdoptEvidence(newer *Hop) bool {
+	stepCount := h.anchorDistance - newer.anchorDistance
+	return newer.coverPath == nil &&
+		(stepCount == 0 || stepCount <= MaxForwardedCoverLength && newer.Checkpoint.canFollow(h.Checkpoint))
+}
+
+// AdoptEvidence gives the hop the evidence of newer, and changes no receipt. It requires CanAdoptEvidence, and the
+// hop's Cover from that call of BuildCover.
+func (h *Hop) AdoptEvidence(network Hash, newer *Hop) {
+	successors := h.Cover.BodyHashes.getSuffix(int(h.anchorDistance))
+	stepCount := int(h.anchorDistance - newer.anchorDistance)
+	h.replaceEvidence(network, newer.Evidence, successors[:stepCount*sha256.Size], newer.Checkpoint)
+}
+
+// replaceEvidence gives the hop evidence of anchor, which successors lead to. Without any, that is the hop's checkpoint.
+func (h *Hop) replaceEvidence(network Hash, evidence []byte, successors HashList, anchor Checkpoint) {
+	h.Evidence, h.Layout = evidence, ParseQuorumLayout(evidence)
+	h.coverPath, h.SignedDigest = nil, h.receiptDigest
+	if len(successors) > 0 {
+		h.setCoverPath(network, &coverPath{bodyHashes: successors, anchor: anchor})
+	}
 }
 
 // CoverBuilder connects hops to an anchor through their ancestries. The zero value is ready for use.
@@ -72,16 +95,17 @@ type CoverBuilder struct {
 	roots, bodyHashes []*Hash
 }
 
-// BuildCover returns the number of leading hops whose checkpoints lead to that of hops[0] in at most MaxCoverLength
-// steps, and their cover if there are several. hops must be coverable, of one ledger, and in descending
-// order of height.
+// BuildCover returns the number of leading hops whose checkpoints lead to the one that the evidence of hops[0] signs,
+// in at most MaxCoverLength steps, and their cover if there are several. hops must be coverable, of one ledger, and in
+// descending order of height.
 func (b *CoverBuilder) BuildCover(hops []*Hop) (cover *Cover, hopCount int) {
 	anchor, distance := hops[0], 0
-	b.roots, b.bodyHashes = append(b.roots[:0], &anchor.Checkpoint.Root), b.bodyHashes[:0]
+	signed := anchor.getSignedCheckpoint()
+	b.startAtSignedCheckpoint(anchor)
 	for _, hop := range hops {
 		offset := slices.IndexFunc(b.roots[distance:], func(root *Hash) bool { return *root == hop.Checkpoint.Root })
 		if offset < 0 || distance+offset > MaxCoverLength ||
-			distance+offset > 0 && !anchor.Checkpoint.canFollow(hop.Checkpoint) {
+			distance+offset > 0 && !signed.canFollow(hop.Checkpoint) {
 			break
 		}
 		distance += offset
@@ -92,12 +116,27 @@ func (b *CoverBuilder) BuildCover(hops []*Hop) (cover *Cover, hopCount int) {
 	if hopCount == 1 {
 		return nil, 1
 	}
-	cover = &Cover{FirstRoot: *b.roots[distance], Anchor: anchor.Checkpoint, Evidence: anchor.Evidence}
+	cover = &Cover{FirstRoot: *b.roots[distance], Anchor: *signed, Evidence: anchor.Evidence}
 	cover.BodyHashes = make(HashList, 0, distance*sha256.Size)
 	for _, bodyHash := range slices.Backward(b.bodyHashes[:distance]) {
 		cover.BodyHashes = append(cover.BodyHashes, bodyHash[:]...)
 	}
 	return cover, hopCount
+}
+
+// startAtSignedCheckpoint sets the known checkpoints to those from anchor's signed one back to its own.
+func (b *CoverBuilder) startAtSignedCheckpoint(anchor *Hop) {
+	b.roots, b.bodyHashes = append(b.roots[:0], &anchor.Checkpoint.Root), b.bodyHashes[:0]
+	if anchor.coverPath == nil {
+		return
+	}
+	for index := range anchor.coverPath.bodyHashes.Len() {
+		bodyHash := anchor.coverPath.bodyHashes.getHash(index)
+		b.roots = append(b.roots, new(hashLink(*b.roots[index], bodyHash)))
+		b.bodyHashes = append(b.bodyHashes, (*Hash)(bodyHash))
+	}
+	slices.Reverse(b.roots)
+	slices.Reverse(b.bodyHashes)
 }
 
 // addAncestors appends the unknown ancestors of hop, whose root is b.roots[distance].

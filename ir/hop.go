@@ -28,7 +28,7 @@ type Hop struct {
 
 	// SignedDigest is Checkpoint.Hash, or that of a later checkpoint if the hop's proof extends to one.
 	SignedDigest Hash
-	// Cover is set by a verifier that has accepted the hop without verifying the signatures in Evidence.
+	// Cover is set by a verifier that has accepted the hop without verifying the signatures with which it arrived.
 	Cover *Cover
 
 	sizePerPacket int // the record's bytes in its bundle or delivery, divided among its packets
@@ -40,7 +40,15 @@ type Hop struct {
 }
 
 // IsCoverable reports whether other evidence with the same epochs can replace the hop's own.
-func (h *Hop) IsCoverable() bool { return h.Layout.Count > 0 && h.coverPath == nil }
+func (h *Hop) IsCoverable() bool { return h.Layout.Count > 0 }
+
+// getSignedCheckpoint returns the checkpoint of SignedDigest.
+func (h *Hop) getSignedCheckpoint() *Checkpoint {
+	if h.coverPath != nil {
+		return &h.coverPath.anchor
+	}
+	return &h.Checkpoint
+}
 
 // appendProof appends the checkpoint proof of the leaves at leafIndices, which are strictly increasing.
 func (h *Hop) appendProof(buffer []byte, leafIndices []int32, gap uint8) []byte {

@@ -29,8 +29,8 @@ type Result struct {
 	checks       []signature.Check      // until Batch.Verify
 	// isSkipped is set for a hop whose checks were dropped.
 	isSkipped bool
-	// needsOwnEvidence is set for a hop that no cover may authenticate.
-	needsOwnEvidence bool
+	// isForwarded is set for a hop that must end with valid evidence, and not just with a cover.
+	isForwarded bool
 }
 
 // Batch collects checks at one time, so that their signatures are verified together.

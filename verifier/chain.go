@@ -61,11 +61,11 @@ func (b *Batch) AddHop(hop *ir.Hop) *Result {
 	return result
 }
 
-// AddForwardedHop is AddHop for a hop whose evidence the caller passes on. Its own signatures must be valid, because
-// the next ledger may have no cover for it. It can still be the anchor of other hops.
+// AddForwardedHop is AddHop for a hop that the caller passes on. The next ledger may have no cover for it, so the hop
+// passes only with verified evidence: its own or, in a Group, that of a slightly newer hop, which then replaces it.
 func (b *Batch) AddForwardedHop(hop *ir.Hop) *Result {
 	result := b.AddHop(hop)
-	result.needsOwnEvidence = true
+	result.isForwarded = true
 	return result
 }
 

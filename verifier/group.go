@@ -105,7 +105,13 @@ func (g *Group) addProfile(result *Result) checkedProfile {
 type coveredRun struct {
 	anchor  *Result
 	cover   *ir.Cover
-	members []member
+	members []coveredMember
+}
+
+type coveredMember struct {
+	member
+	// donor is nil unless the member is forwarded. Then it is the checked member whose evidence goes with it.
+	donor *member
 }
 
 // Verify completes the results of all batches. It verifies each hop's signatures at most once.
@@ -114,9 +120,11 @@ func (g *Group) Verify() {
 	VerifyBatches(g.Signatures, g.batches...)
 	for _, run := range runs {
 		for _, covered := range run.members {
-			if run.anchor.Err == nil {
-				covered.hop.Cover = run.cover
-			} else { // A forged anchor must not fail the genuine hops below it.
+			if run.anchor.Err == nil && (covered.donor == nil || covered.donor.result.Err == nil) {
+				if covered.hop.Cover = run.cover; covered.donor != nil {
+					covered.hop.AdoptEvidence(g.Registry.Network(), covered.donor.hop)
+				}
+			} else { // A forged anchor or donor must not fail the genuine hops below it.
 				covered.addOwnEvidence()
 			}
 		}
@@ -128,10 +136,15 @@ func (g *Group) Verify() {
 }
 
 // addAnchors divides each series into runs, from its highest hop down, and adds the checks of their anchors
-// and of the hops that need their own evidence.
+// and donors.
 func (g *Group) addAnchors() (runs []coveredRun) {
 	var builder ir.CoverBuilder
 	var hops []*ir.Hop
+	memberCount := 0
+	for _, current := range g.series {
+		memberCount += len(current.members)
+	}
+	covered := make([]coveredMember, 0, memberCount)
 	for _, current := range g.series {
 		members := slices.DeleteFunc(current.members, func(m member) bool { return m.result.isSkipped })
 		slices.Reverse(members) // Hops arrive nearly in the order of their heights.
@@ -144,23 +157,32 @@ func (g *Group) addAnchors() (runs []coveredRun) {
 		}
 		for start := 0; start < len(members); {
 			cover, hopCount := builder.BuildCover(hops[start:])
-			anchor := members[start]
-			anchor.addOwnEvidence()
-			covered := members[start+1 : start+1] // filtered in place
-			for _, m := range members[start+1 : start+hopCount] {
-				if m.result.needsOwnEvidence {
-					m.addOwnEvidence()
-				} else {
-					covered = append(covered, m)
-				}
-			}
-			if len(covered) > 0 {
-				runs = append(runs, coveredRun{anchor: anchor.result, cover: cover, members: covered})
+			if covered = appendCovered(covered[len(covered):], members[start:start+hopCount]); len(covered) > 0 {
+				runs = append(runs, coveredRun{anchor: members[start].result, cover: cover, members: covered})
 			}
 			start += hopCount
 		}
 	}
 	return runs
+}
+
+// appendCovered adds the checks of the anchor run[0], and of each forwarded member that is too far below the last
+// checked one. It appends the other members.
+func appendCovered(covered []coveredMember, run []member) []coveredMember {
+	donor := &run[0]
+	donor.addOwnEvidence()
+	for index := 1; index < len(run); index++ {
+		switch m := &run[index]; {
+		case !m.result.isForwarded:
+			covered = append(covered, coveredMember{member: *m})
+		case m.hop.CanAdoptEvidence(donor.hop):
+			covered = append(covered, coveredMember{member: *m, donor: donor})
+		default:
+			donor = m
+			donor.addOwnEvidence()
+		}
+	}
+	return covered
 }
 
 func (m member) addOwnEvidence() {

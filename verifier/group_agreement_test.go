@@ -38,9 +38,12 @@ var hopEdits = []hopEdit{
 	{"incarnation", false, func(_ *ir.RawBundle, hop *ir.RawHop) { hop.Checkpoint.Height += ir.IncarnationSpan }},
 	{"ledger", false, func(_ *ir.RawBundle, hop *ir.RawHop) { hop.Checkpoint.Ledger++ }},
 	{"batch sequence", false, func(_ *ir.RawBundle, hop *ir.RawHop) { hop.Sequence++ }},
-	{"cover path", false, func(_ *ir.RawBundle, hop *ir.RawHop) {
-		anchor := ir.Checkpoint{Height: hop.Checkpoint.Height + 1, Time: hop.Checkpoint.Time}
-		hop.Proof = slices.Concat(forge.EncodeCoverPath(make(ir.HashList, len(ir.Hash{})), anchor), hop.Proof)
+	{"cover path", true, func(_ *ir.RawBundle, hop *ir.RawHop) {
+		hop.Proof = forge.ReplaceCoverPath(hop.Proof, hop.Checkpoint)
+	}},
+	{"cover path and payload", false, func(bundle *ir.RawBundle, hop *ir.RawHop) {
+		alterPayload(bundle)
+		hop.Proof = forge.ReplaceCoverPath(hop.Proof, hop.Checkpoint)
 	}},
 }
 

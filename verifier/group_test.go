@@ -247,7 +247,8 @@ func checkNextToGenuine(n *forgetest.Network, forged, genuine *ir.Delivery) ir.C
 	if err != nil {
 		return ir.CodeMalformed
 	}
-	own := batch.AddForwardedHop(arrival.Hop)
+	own := batch.AddEvidence(forged.Link, arrival.Hop.Checkpoint, forged.Evidence) // as admission does
+	batch.AddHop(arrival.Hop)
 	anchors, err := genuine.Open(n.Registry.Network(), now)
 	n.Check(err)
 	for _, packet := range slices.Concat(arrival.Packets, anchors.Packets) {

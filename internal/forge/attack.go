@@ -37,8 +37,8 @@ type Attack struct {
 	// IsReplay says that the evidence is valid. Submitted after Material.Genuine, it is refused by
 	// the receiver's cursor or replay state and not by the chain checker.
 	IsReplay bool
-	// IsCoverable says that only signatures of a genuine upstream hop are invalid. If that hop is linked, a
-	// verifier.Group that has a cover of it accepts the message.
+	// IsCoverable says that only the signatures or the cover path of a genuine upstream hop are invalid. If that hop
+	// is linked, a verifier.Group that has a cover of it accepts the message.
 	IsCoverable bool
 	// NeedsLinks says that the attack applies only if the first hop has a linked checkpoint.
 	NeedsLinks bool
@@ -98,7 +98,7 @@ func (f Forge) BuildAttack(attack Attack, material Material) (_ *ir.Delivery, er
 	if hopCount := len(d.bundle.Hops) + 1; hopCount < attack.MinHops {
 		return nil, fmt.Errorf("%w: %s needs %d hops, the path has %d", ErrNotApplicable, attack.Name, attack.MinHops, hopCount)
 	}
-	if attack.NeedsLinks && d.bundle.Hops[0].Proof[0] != prefixAncestry {
+	if attack.NeedsLinks && removeCoverPath(d.bundle.Hops[0].Proof)[0] != prefixAncestry {
 		return nil, fmt.Errorf("%w: %s needs a linked checkpoint, of rules version 4", ErrNotApplicable, attack.Name)
 	}
 	if position := material.Position; attack.NeedsKeys && position != (Position{}) {

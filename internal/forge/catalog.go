@@ -116,8 +116,8 @@ func listIncidents() []Attack {
 		})),
 		// BNB 2022, Dragonberry 2022 and Hyperbridge 2026: loose Merkle proofs.
 		newRelayerAttack("spare_proof_node", 1, ir.CodeInvalidSignature, edit(func(d *draft) {
-			ancestry, proof := splitAncestry(d.delivery.Proof)
-			d.delivery.Proof = slices.Concat(ancestry, []byte{merkleInner, merklePruned}, make([]byte, hashSize), proof)
+			hashLinks, proof := splitHashLinks(d.delivery.Proof)
+			d.delivery.Proof = slices.Concat(hashLinks, []byte{merkleInner, merklePruned}, make([]byte, hashSize), proof)
 		})),
 		newSenderAttack("spare_proof_leaf", 2, ir.CodeMalformed, editFirstProof(func(proof []byte) []byte {
 			return slices.Concat([]byte{merkleInner, merkleLeaf}, proof)
@@ -171,8 +171,8 @@ func alterPayload(d *draft) { d.getPacket().Payload = append(d.getPacket().Paylo
 
 func editFirstProof(change func([]byte) []byte) func(*draft) error {
 	return edit(func(d *draft) {
-		ancestry, proof := splitAncestry(d.bundle.Hops[0].Proof)
-		d.bundle.Hops[0].Proof = slices.Concat(ancestry, change(proof))
+		hashLinks, proof := splitHashLinks(d.bundle.Hops[0].Proof)
+		d.bundle.Hops[0].Proof = slices.Concat(hashLinks, change(proof))
 	})
 }
 

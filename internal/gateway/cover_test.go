@@ -108,20 +108,26 @@ func TestAnchorCoversNoHopOfAnotherEntry(t *testing.T) {
 	expectEqual(t, "the refusal count", overview.Refusals[ir.CodeInvalidSignature], 2)
 }
 
-// The entry is one that no leader admits, so only Prepare can refuse its first delivery.
+// No leader admits these entries, so only Prepare sees that all deliveries but the last have invalid signatures.
 func TestEveryReplicaVerifiesTheEvidenceThatItForwards(t *testing.T) {
+	const maxCount = 1 + ir.MaxForwardedCoverLength
 	n := forgetest.NewWithRulesV4(t)
-	blocks := n.NewCoveredBlocks(2, 2)[0]
-	countForwarded := func() uint64 { return applyEntries(n, 2, 0, blocks).GetOverview(forgetest.Start).Totals.Forwarded }
-	expectEqual(t, "the packets forwarded after invalid signatures with a cover", countForwarded(), 0)
-	first, err := ir.DecodeDelivery(blocks[0].Transactions[0])
-	n.Check(err)
-	checkpoint, err := first.ComputeCheckpoint()
-	n.Check(err)
-	first.Evidence, err = n.SignCheckpoint(first.Link, checkpoint)
-	n.Check(err)
-	blocks[0].Transactions[0] = first.Encode()
-	expectEqual(t, "the packets forwarded after valid signatures", countForwarded(), 2)
+	tooDistant := applyEntries(n, 2, 0, n.NewCoveredBlocks(2, maxCount+1)[0]).GetOverview(forgetest.Start)
+	expectEqual(t, "the packets forwarded without valid signatures in reach", tooDistant.Totals.Forwarded, 0)
+
+	forwarder := applyEntries(n, 2, 0, n.NewCoveredBlocks(2, maxCount)[0])
+	expectEqual(t, "the forwarded count", forwarder.GetOverview(forgetest.Start).Totals.Forwarded, maxCount)
+	checker := verifier.Verifier{Registry: n.Registry, Protocols: standard.NewSet(), Signatures: signature.NewVerifier(0)}
+	for sequence := range uint64(maxCount) {
+		delivery, err := ir.DecodeDelivery(forwarder.ReadBatch(4, sequence+1))
+		n.Check(err)
+		packets, err := ir.DecodeBundle(n.Registry.Network(), delivery.Body)
+		n.Check(err)
+		batch := checker.NewBatch(forgetest.Start)
+		result := batch.AddHop(packets[0].Hops()[0])
+		batch.Verify()
+		expectCode(t, result.Err, "")
+	}
 }
 
 // corruptFirstHop returns a copy of packet whose first hop has an invalid signature.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/fallowmere/hopgate/internal/forge"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/verifier"
@@ -27,11 +28,17 @@ func (s *simulation) editPacket(packet *ir.Packet, edit func(*ir.RawBundle)) *ir
 	return requireValue(ir.DecodeBundle(s.Registry.Network(), bundle.Encode()))[0]
 }
 
-// corruptHop returns a copy of packet with an invalid signature in one of its hops, which leaves the message genuine.
+// corruptHop returns a copy of packet with an invalid signature or cover path in one of its hops, which leaves the message genuine.
 func (s *simulation) corruptHop(packet *ir.Packet) *ir.Packet {
 	s.adversary.corruptedDigests = append(s.adversary.corruptedDigests, packet.Digest)
 	return s.editPacket(packet, func(bundle *ir.RawBundle) {
-		hop := &bundle.Hops[s.random.IntN(len(bundle.Hops))]
+		index := s.random.IntN(len(bundle.Hops))
+		hop, original := &bundle.Hops[index], packet.Hops()[index]
+		if original.IsCoverable() && original.Checkpoint.Hash(s.Registry.Network()) != original.SignedDigest {
+			s.count(fmt.Sprintf("cover_attack/path_at_%d_hops", packet.Attempt.Path.Len()))
+			hop.Proof = forge.ReplaceCoverPath(hop.Proof, hop.Checkpoint)
+			return
+		}
 		hop.Evidence = bytes.Clone(hop.Evidence)
 		hop.Evidence[8] ^= 1
 	})

@@ -124,7 +124,7 @@ func listLinkCases(tb testing.TB) []Case {
 	n := NewLinked(tb)
 	linkAttacks := []refusedAttack{
 		{"altered_ancestry", 1}, {"removed_ancestry", 1}, {"backdated_ancestor", 1},
-		{"forged_ancestor", 1}, {"forged_anchor", 1},
+		{"forged_ancestor", 1}, {"forged_anchor", 1}, {"false_cover_path", 1},
 	}
 	return slices.Concat(
 		listCoverCases(tb), listLongCoverCases(n),

@@ -42,7 +42,7 @@ func listPromiseBugs() []Mutation {
 		newMutation("cover_without_hash_link", getCheck(audit.RuleMessageAltered),
 			Edit{Path: "ir/cover.go", Old: "return *root == hop.Checkpoint.Root", New: "return true"}),
 		newMutation("cover_by_invalid_anchor", getCheck(audit.RuleMessageAltered),
-			Edit{Path: "verifier/group.go", Old: "if run.anchor.Err == nil {", New: "if true {"}),
+			Edit{Path: "verifier/group.go", Old: "if run.anchor.Err == nil &&", New: "if true &&"}),
 		newMutation("history_without_covers", sim.CheckProof,
 			Edit{Path: "ir/history_covers.go", Old: "if hop.Cover == nil ||", New: "if true ||"}),
 		// The verified packets wait in memory for the next block. The destination's check that a hub
