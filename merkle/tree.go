@@ -83,14 +83,23 @@ func (t *Tree) addBalanced(leaves []Hash) Hash {
 		t.proof = append(t.proof, kindLeaf)
 		return leaves[0]
 	}
-	t.proof = append(t.proof, kindInner)
 	split := splitBalanced(len(leaves))
-	added := branch{start: int32(len(t.proof)), leftLeafCount: int32(split)}
+	added := t.startBranch(split)
 	added.left = t.addBalanced(leaves[:split])
 	added.middle = int32(len(t.proof))
 	added.right = t.addBalanced(leaves[split:])
+	return t.finishBranch(&added)
+}
+
+// startBranch adds an inner node. Its subtrees follow, and then finishBranch.
+func (t *Tree) startBranch(leftLeafCount int) branch {
+	t.proof = append(t.proof, kindInner)
+	return branch{start: int32(len(t.proof)), leftLeafCount: int32(leftLeafCount)}
+}
+
+func (t *Tree) finishBranch(added *branch) Hash {
 	added.end = int32(len(t.proof))
-	t.branches = append(t.branches, added)
+	t.branches = append(t.branches, *added)
 	return HashInner(added.left, added.right)
 }
 
