@@ -189,3 +189,20 @@ func TestProofDropsAFalseCoverPath(t *testing.T) {
 		t.Error("the proof has the false cover path")
 	}
 }
+
+// A ledger can get one sender's hops both directly and over a forwarder.
+func TestHopWithACoverPathIsNoDonor(t *testing.T) {
+	l := newLinkedLine(t)
+	deliveries := l.deliverEach(l.createPackets(3, 2))
+	upstream, err := ir.DecodeBundle(l.Registry.Network(), ir.EncodeBundle(l.receiveInGroup(deliveries)[1:2]))
+	l.Check(err)
+	direct, err := deliveries[0].Open(l.Registry.Network(), forgetest.Start)
+	l.Check(err)
+	group := newChecker(l.Registry).NewGroup()
+	batch := group.NewBatch(forgetest.Start)
+	anchor, forwarded := batch.AddHop(upstream[0].Hops()[0]), batch.AddForwardedHop(direct.Hop)
+	group.Verify()
+	if anchor.Err != nil || forwarded.Err != nil || !l.hasValidLastHop(direct.Packets[0]) {
+		t.Errorf("the errors are %v and %v, or the forwarded evidence is invalid", anchor.Err, forwarded.Err)
+	}
+}
