@@ -11,7 +11,7 @@ That was 41,000 of 208,000 checks/s on the reference network, and half of a hub'
 |---|---|
 | Only the leader verifies them | An honest replica would sign a batch with signatures that it has not verified. The [first review](cover-review.md) removed that |
 | Forward every covered hop with its anchor's evidence | An entry of 1 s has about 15 checkpoints of one sender: 240 B more per hop on average |
-| **Forward it with the evidence of a verified hop at most 3 checkpoints later** | 60 B more on two thirds of the hop records |
+| **Forward it with the evidence of a verified hop at most 3 checkpoints later** | 70 B more on two thirds of the hop records |
 
 Offline verifiers accepted a `CoverPath` on any hop already, and a receipt binds no signature, so no encoding, hash or verifier changes. Two rules of a ledger do:
 
@@ -36,7 +36,7 @@ It overstates four-hop evidence: the real network had 929 B where it has 1,014.
 | 45 ms | None | 263,566 | 7.70 | 134.1 | 1,198 | 3,169 |
 | | **Both** | 214,008 | 7.87 | 135.0 | 1,206 | 3,233 |
 
-At 14 µs per signature, both save 0.43 cores at 70 ms and 0.66 at 45 ms, which is 14 and 22 µs per message. Those are calculated. A hub's replica checks 42% fewer signatures at 70 ms.
+At 14 µs per signature, both save 0.43 cores at 70 ms and 0.66 at 45 ms, which is 14 and 22 µs per message. Those are calculated. A hub's replica checks 43% fewer signatures at 70 ms.
 
-A prototype also split the tree of a batch's packets where their paths part. That took another 3% off the Merkle proofs, or 5% with weights, and was not kept: receivers
+A prototype also split the tree of a batch's packets where their paths part. That took another 2% off the deliveries, or 3% with weights, and was not kept: receivers
 compute that tree too, and an upstream ledger could then choose its depth.
