@@ -1,4 +1,4 @@
-The figures in this file are of commit e47890b. Its schedule is in the product; [block-schedule-port.md](block-schedule-port.md) has the port and what it changes.
+The figures in this file are of commit e47890b. Its schedule is in the product; [block-schedule-port.md](block-schedule-port.md) has the port and what it changes. [adaptive-ticks.md](adaptive-ticks.md) replaces its governor.
 
 # When a leader closes blocks
 

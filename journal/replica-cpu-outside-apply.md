@@ -55,4 +55,4 @@ and from the costs in `signatures.md`.
 | Admit unchecked, and let `Apply` refuse | 6% | A new leader and the witness answers rely on every logged statement being authentic |
 
 The number of deliveries hardly depends on the rate, so each gain is about a third smaller at 30,000/s. The second design
-is the one to build when a hub's event loop limits the rate.
+is the one to build when a hub's event loop limits the rate. [deferred-checks.md](deferred-checks.md) has the one that was built.

@@ -119,6 +119,7 @@ func (g *governor) updateMeans(load actor.Load, workRate float64) {
 	if g.meanLoad.Cores == 0 || load.Cores == 0 {
 		g.meanLoad = load
 	}
+	mix(&g.meanLoad.OwnCores, load.OwnCores)
 	mix(&g.meanLoad.Utilization, load.Utilization)
 	mix(&g.meanLoad.RunQueueRatio, load.RunQueueRatio)
 	mix(&g.meanLoad.LoopBusyFraction, load.LoopBusyFraction)
@@ -130,9 +131,14 @@ func (g *governor) findLevel(load actor.Load, margin float64) int {
 	if margin > 0 {
 		maxPercent *= 1 + 2*margin
 	}
+	// A process that fills its cores by itself waits for its own work, which is in no run queue of the kernel.
+	ownPressure := load.LoopBusyFraction
+	if load.Cores > 0 {
+		ownPressure = max(ownPressure, load.OwnCores/load.Cores)
+	}
 	for level, current := range levels[:maxLevel] {
 		limit := current.maxPressure + g.thresholdOffset - margin
-		if load.LoopBusyFraction <= limit && (load.Utilization <= limit || float64(levels[level+1].percent) > maxPercent) {
+		if ownPressure <= limit && (load.Utilization <= limit || float64(levels[level+1].percent) > maxPercent) {
 			return level
 		}
 	}

@@ -91,6 +91,7 @@ func TestLevelOfASteadyLoad(t *testing.T) {
 		"82% busy":                   {actor.Load{Cores: 2, Utilization: 0.82, RunQueueRatio: 3}, busyWorkRate, 200},
 		"saturated":                  {actor.Load{Cores: 1, Utilization: 1, RunQueueRatio: 9}, busyWorkRate, 400},
 		"busy at a low priority":     {actor.Load{Cores: 2, Utilization: 1, RunQueueRatio: 0.05}, busyWorkRate, 80},
+		"alone on one core":          {actor.Load{Cores: 1, Utilization: 0.85, OwnCores: 0.82, LoopBusyFraction: 0.5}, busyWorkRate, 200},
 		"busy event loop":            {actor.Load{Cores: 32, Utilization: 0.1, LoopBusyFraction: 0.82}, busyWorkRate, 200},
 	} {
 		leader := newTestLeader(Config{Group: 1})

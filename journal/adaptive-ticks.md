@@ -1,0 +1,86 @@
+# Ticks that follow the load
+
+## Problem
+
+At 30,000 messages/s (9a6fbb7e), waits for ticks were 73% of the mean overhead and 55% of the slowest 1%. The interval of 70 ms was too long for idle cores. On 16 two-core machines it was too short: they
+collapsed to a p50 of 44 s, and were clean with `--block-interval 200ms`. The governor reacted only to late blocks, which come after a machine is saturated.
+
+## Is there a better schedule?
+
+`experiments/tick-model` runs the reference flows message by message, without CPU contention. For the product's schedule at 70 ms it gives a p99 of 165 ms, 1,027 certificates and 4,905 deliveries per
+second, against 167, 1,060 and 4,980 measured. Its prices are 1.8 ms of CPU per certificate, 0.75 per delivery and 0.35 per interim block; only their total is fitted to a measurement.
+A random search of 110 steps tuned each family for a p99 of 150 ms. The last column scales the cost to exactly that.
+
+| Policy | p99, ms | Certificates/s | Deliveries/s | Cores for ticks at 150 ms |
+|---|---|---|---|---|
+| The product's at 60 ms, not tuned | 146 | 1,200 | 5,548 | 6.67 |
+| The same with tuned budgets | 158 | 1,076 | 5,088 | 6.54 |
+| An interval per source, by its rate and its messages' hop counts | 151 | 1,131 | 5,360 | 6.55 |
+| A block at each message's own deadline instead of subticks | 146 | 1,223 | 5,963 | 6.93 |
+| A block when the waiting messages' exponential loss exceeds its price | 154 | 1,095 | 5,590 | 6.86 |
+| That, with an interval per source | 154 | 1,203 | 5,674 | 6.93 |
+| That, and each ledger knows how long a message waited at its source | 154 | 1,089 | 5,479 | 6.69 |
+
+I expected 15 to 20% from spending ticks on busy and long flows. No family gains 2%, though a longer search might find a little more. Deliveries are 62% of the cost, and the ledgers with the most messages also have
+the most links, so a tick costs most where it helps most. The schedule is unchanged.
+
+The `submit` wait cannot be removed either. It is the wait for the source's next certificate, spent in the producer. A message that is sent sooner waits as long in `block_wait`.
+
+So the interval is the only lever. In the model, 40 ms gives 112 ms for 9.7 cores, 60 ms gives 146 for 6.8, and 70 ms gives 165 for 6.0.
+
+## The governor
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| The target | A utilization that rises with the interval: 60% at 56 ms, 86% at 140 ms | 60% at any interval. From 140 to 196 ms frees 3% of 32 cores and costs 110 ms of p99 |
+| The rule | The level is a fixed function of the load, with hysteresis | An integrating controller. Sixty of them on one machine can drift to any mix of intervals with the same total |
+| The shortest interval | 0.8 of the configured one, from about 400 messages/s | As short as idle cores allow. At 3,000/s that would double the network's CPU |
+| Steps | About 1.3 times. A heartbeat tells producers the tick's time on the leader's clock | Doubling, which let a producer keep its phase. One step changed the load by more than any useful hysteresis |
+| Whose load | The busiest of the leader's loop, its machine, and the mean of its followers' machines | The leader's alone. Balancing moves it to the idlest machine, and followers do most of the work |
+| A step of the load | Its level in one window, if the admitted work has grown by half | Any busy second. One hiccup would then cost ten slow seconds |
+
+A block costs most at its finality, up to 12 s after it closes, so the control loop has that dead time. My first version ignored it, and sampled only at `Apply`. It now samples when blocks close, and waits a
+finality delay after each decrease. In `TestLeadersOnAMachineSettle`, 1, 4 or 60 leaders share a machine with 4 points of noise, at 39 combinations of loads. None changes its level more than once a minute.
+
+**The cost:** a leader cannot tell whose load it sees. A network of 14 ledgers used 2 of 32 cores, beside other work with a load average of 170. Its mean `submit` wait was 59 ms, which is an interval of about 115 ms,
+and its p99 was 251 ms. Work and waits for a core were only 23 ms of the slowest 1%, so 70 ms would have been better. The bound by the run-queue ratio limits this loss. I kept it that loose, because the opposite error is a collapse.
+
+## Priority without root
+
+Nice levels were worse than none ([host-measures.md](host-measures.md)), because they starve the other replicas. Since Linux 6.12, any thread may shorten its time slice. It then preempts others when it wakes, and gets no larger share.
+A network of 10 ledgers ran at 6,000 messages/s on 4 cores that other work also used, with fixed ticks. The slices changed every 6 s, in six rounds. The default is 2.8 ms.
+
+| Slices in µs: hub's leader, its followers, other leaders, agents, other followers | Wait per second of running: hub's leader | Leaders | Agents | Followers | p99 of the seconds: median; mean |
+|---|---|---|---|---|---|
+| Default | 3.7 | 4.2 | 4.1 | 4.3 | 186; 228 |
+| 300, 600, default for the rest | 2.9 | 4.4 | 4.3 | 4.8 | 201; 263 |
+| 300, 1,000, 600, 300, default | 3.0 | 3.2 | 3.0 | 5.4 | 198; 201 |
+| 100, 300, 300, 100, 1,000 | 2.9 | 3.1 | 3.1 | 4.9 | 187; 199 |
+
+The product is between the last two rows. The favoured processes wait about a quarter less. The difference in p99 is within the noise.
+
+## Tried and dropped
+
+**A spare signer**, so that a certificate does not wait for the slowest of a majority. On 14 ledgers side by side, once, the mean `signing` fell from 3.7 to 3.0 ms, and at the hub from 1.28 to 1.15 ms, for 3% more CPU.
+
+**More rules for threads.** A process has had one thread per 0.35 cores since [runtime-port.md](runtime-port.md), so the advice about `GOMAXPROCS` was already out of date.
+
+## Frames
+
+`experiments/frame-counts` counts 23,200 socket writes per second on the reference network at 3,000 messages/s, 20 s after its start and with a 5 s window:
+
+| Writes per second | Cause |
+|---|---|
+| 11,600 | Deliveries, claims, publications and signatures |
+| 3,500 | Raft: entries, commits, heartbeats, and the rounds for witnesses' answers |
+| 3,300 | Relayers' polls and subscriptions, with their replies |
+| 2,700 | The same of watchers |
+| 1,050 | The state of links |
+| 1,060 | Witness polls, which end 60 s after an election |
+
+Each of the last five runs at the period that a failover time or the detection of a rollback requires. By calculation, halving one gains at most 1% of the CPU at the peak. None was changed.
+
+## The meter
+
+One measurement takes 0.14 ms with warm caches, against 0.48 ms for `procfs.FS.Stat` alone. With cold caches, once a second in every process, it was 1.1% of a 14-ledger network's CPU.
+A process whose load nobody reads now measures every 5 s.
