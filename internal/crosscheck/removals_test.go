@@ -251,7 +251,7 @@ var proofRemovals = []removal{
 	newRemoval("decided_before_arrival",
 		forceFalse(goProof, "hops[last].ReceivedAt >"), forceTrue(jsVerify, "(hops.at(-1)")),
 	newRemoval("executed_after_deadline", replaceText(goProof, "decidedAt <= header.Deadline", "true"),
-		replaceText(jsVerify, "checkpoint.time <= header.deadline", "true")),
+		replaceText(jsVerify, `"deliver" && checkpoint.time <= header.deadline`, `"deliver"`)),
 	newRemoval("executed_by_cancel",
 		forceFalse(goProof, "!isVerdictPossible"), replaceText(jsVerify, "isVerdictAllowed(verdict, journey)", "true")),
 	newRemoval("expired_acknowledgement",
