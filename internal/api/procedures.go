@@ -44,6 +44,7 @@ var procedures = map[string]procedure{
 	netdir.SkipWitnessPath:   {role: registry.ClientWriter}, // So do these.
 	netdir.FirstStartPath:    {role: registry.ClientWriter},
 	netdir.FinishRestorePath: {role: registry.ClientWriter},
+	netdir.LossPath:          {role: registry.ClientWriter},
 
 	rpc.LedgerServiceGetOverviewProcedure:      {role: registry.ClientMonitor},
 	rpc.LedgerServiceGetReplicaStatusProcedure: {role: registry.ClientMonitor},

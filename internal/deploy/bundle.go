@@ -56,6 +56,15 @@ type BundleOptions struct {
 	AllowsMissingKeys bool
 }
 
+func (o BundleOptions) checkInstallPaths() error {
+	for _, path := range []string{o.InstallDirectory, o.InstallExecutable} {
+		if !unitPathPattern.MatchString(path) {
+			return ir.Errorf(ir.CodeInvalidArgument, "install path %q must be absolute, with only letters, digits and . _ / + -", path)
+		}
+	}
+	return nil
+}
+
 // Bundler writes network directories that hold only what one host or client needs.
 type Bundler struct {
 	// Logf reports what a bundle lacks. The default discards it.
@@ -111,10 +120,8 @@ func (b *Bundler) WriteClient(name string, output netdir.Directory) error {
 // WriteHosts writes a bundle with the keys and systemd units of each host's processes into that host's entry of
 // outputs, which must not exist. The source is modified, and the bundles appear, only once all are complete.
 func (b *Bundler) WriteHosts(outputs map[string]netdir.Directory, options BundleOptions) error {
-	for _, path := range []string{options.InstallDirectory, options.InstallExecutable} {
-		if !unitPathPattern.MatchString(path) {
-			return ir.Errorf(ir.CodeInvalidArgument, "install path %q must be absolute, with only letters, digits and . _ / + -", path)
-		}
+	if err := options.checkInstallPaths(); err != nil {
+		return err
 	}
 	hosts := slices.Sorted(maps.Keys(outputs))
 	stagings, processes := map[string]netdir.Directory{}, map[string][]registry.Process{}

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -124,4 +125,25 @@ func stopProcess(ctx context.Context, directory netdir.Directory, name string) (
 		}
 	}
 	return initial, fmt.Errorf("%s (pid %d) is still running %s after SIGKILL", name, initial.PID, stopTimeout)
+}
+
+// PrepareDown drains the selected processes of selection.Host, and fails if their groups cannot spare them. It does
+// nothing unless one of them runs from directory, or if they are the whole network.
+func PrepareDown(ctx context.Context, directory netdir.Directory, selection Selection, logf func(string, ...any)) error {
+	names, err := listNamesToStop(directory, selection)
+	if err != nil || !slices.ContainsFunc(names, func(name string) bool {
+		state, _ := directory.GetProcessState(name) // Down reports an error.
+		return state.PID != 0
+	}) {
+		return err
+	}
+	drainer, err := NewDrainer(ctx, directory, selection)
+	if err != nil || drainer.IsWholeNetwork() {
+		return err
+	}
+	err = drainer.Drain(ctx, func(leaderCount int) { logf("Waiting for the handover of %d leaders.", leaderCount) })
+	if errors.Is(err, ErrDrainUnsupported) || errors.Is(err, ErrStillLeading) {
+		return nil // A leader also hands over when it stops.
+	}
+	return err
 }

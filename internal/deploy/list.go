@@ -39,9 +39,10 @@ type Replica struct {
 	State        string `json:"state,omitempty"`
 	Height       uint64 `json:"height,omitempty"`
 	RulesVersion uint32 `json:"rules_version,omitempty"`
-	// AwaitsRestore and IsDiverged are those of netdir.ReplicaStatus.
+	// AwaitsRestore, IsDiverged and IsDrained are those of netdir.ReplicaStatus.
 	AwaitsRestore bool `json:"awaits_restore,omitempty"`
 	IsDiverged    bool `json:"diverged,omitempty"`
+	IsDrained     bool `json:"drained,omitempty"`
 }
 
 // List returns every process of the network, in the registry's order, and the retired ones that run from directory. A process that does not run
@@ -104,6 +105,7 @@ func (p *prober) updateProcess(ctx context.Context, record *registry.Process, pr
 		status, err = p.getStatus(ctx, record)
 		process.Leader, process.State, process.AwaitsRestore = status.Leader, status.State, status.AwaitsRestore || status.AwaitsPermit
 		process.Height, process.RulesVersion, process.IsDiverged = status.Height, status.RulesVersion, status.IsDiverged
+		process.IsDrained = status.IsDrained
 	}
 	response, hasResponse := errors.AsType[*responseError](err)
 	switch {

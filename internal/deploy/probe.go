@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -104,9 +105,15 @@ func loadAllCredentials(directory netdir.Directory) iter.Seq2[*keys.Credentials,
 func (p *prober) sendRequest(
 	ctx context.Context, method string, replica *registry.Process, path string,
 ) ([]byte, error) {
+	return p.sendBody(ctx, method, replica, path, nil)
+}
+
+func (p *prober) sendBody(
+	ctx context.Context, method string, replica *registry.Process, path string, requestBody []byte,
+) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, method, "https://"+replica.APIAddress+path, nil)
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+replica.APIAddress+path, bytes.NewReader(requestBody))
 	if err != nil {
 		return nil, err
 	}
@@ -150,6 +157,26 @@ func (p *prober) checkHealth(ctx context.Context, process *registry.Process) err
 	return probe.CheckServerGeneration(connection.(*tls.Conn), process)
 }
 
+// isAnswering reports whether process itself completes a handshake at its address. Another program may listen there.
+func (p *prober) isAnswering(ctx context.Context, process *registry.Process) bool {
+	_, err := probe.FetchStatus(ctx, p.credentials, process, probe.StatusRequest{})
+	return err == nil || errors.Is(err, probe.ErrStatusUnsupported)
+}
+
+// checkReady fails unless process is healthy and can sign. status and statusErr are from probe.FetchStatus.
+func (p *prober) checkReady(
+	ctx context.Context, current *registry.Registry, process *registry.Process, status probe.Status, statusErr error,
+) error {
+	switch {
+	case errors.Is(statusErr, probe.ErrStatusUnsupported):
+	case statusErr != nil:
+		return statusErr
+	case netdir.LacksActiveKey(current, process.Name, status.SigningKeys):
+		return errKeyMissing
+	}
+	return p.checkHealth(ctx, process)
+}
+
 // CheckListening fails unless the address of process accepts connections.
 func CheckListening(ctx context.Context, process *registry.Process) error {
 	connection, err := (&net.Dialer{Timeout: probeTimeout}).DialContext(ctx, "tcp", process.Address)
@@ -189,11 +216,15 @@ func ListReplicaStatuses(ctx context.Context, credentials *keys.Credentials, cur
 func ListHealthyReplicas(
 	ctx context.Context, credentials *keys.Credentials, current *registry.Registry, ledger ir.LedgerID,
 ) []string {
-	names := slices.Clone(current.GetValidators(ledger).Members)
+	return listHealthy(ctx, &prober{credentials}, current, current.GetValidators(ledger).Members)
+}
+
+func listHealthy(ctx context.Context, p *prober, current *registry.Registry, members []string) []string {
+	names := slices.Clone(members)
 	var group sync.WaitGroup
 	for index, name := range names {
 		group.Go(func() {
-			if (&prober{credentials}).checkHealth(ctx, current.GetProcess(name)) != nil {
+			if p.checkHealth(ctx, current.GetProcess(name)) != nil {
 				names[index] = ""
 			}
 		})

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fallowmere/hopgate/internal/keys"
-	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/internal/probe"
 	"github.com/fallowmere/hopgate/internal/timeutil"
 	"github.com/fallowmere/hopgate/internal/topology"
@@ -65,14 +64,7 @@ func (l *launcher) checkMember(ctx context.Context, name string, peers []string)
 			return &pendingRestartError{peer: peer, hasLease: hasLease}
 		}
 	}
-	switch {
-	case errors.Is(err, probe.ErrStatusUnsupported):
-	case err != nil:
-		return err
-	case netdir.LacksActiveKey(current, name, status.SigningKeys):
-		return errKeyMissing
-	}
-	return l.probe.checkHealth(ctx, member)
+	return l.probe.checkReady(ctx, current, member, status, err)
 }
 
 // checkMembers runs checkMember for names concurrently, and adds the errors to failures. It ends with the first

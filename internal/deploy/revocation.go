@@ -40,5 +40,5 @@ func (l *launcher) checkCertificateWithPeers(ctx context.Context, name string, l
 
 func newRevocationError(process *registry.Process) error {
 	return ir.Errorf(ir.CodeUnauthorized, "the certificate of %s is revoked, so its peers refuse it; install the "+
-		"output of `hopgate bundle --host %s`", process.Name, process.Host)
+		"output of `hopgate bundle --host %s` or, if that host was replaced, run `hopgate down`", process.Name, process.Host)
 }

@@ -20,8 +20,8 @@ type Selection struct {
 	includesRetired bool
 }
 
-// resolve returns the chosen processes in the registry's order.
-func (s Selection) resolve(directory netdir.Directory, current *registry.Registry) (processes []registry.Process, err error) {
+// resolveNames returns the set of the processes that Names stands for.
+func (s Selection) resolveNames(current *registry.Registry) (map[string]bool, error) {
 	named := map[string]bool{}
 	for _, name := range s.Names {
 		members := []string{name}
@@ -35,6 +35,15 @@ func (s Selection) resolve(directory netdir.Directory, current *registry.Registr
 		for _, member := range members {
 			named[member] = true
 		}
+	}
+	return named, nil
+}
+
+// resolve returns the chosen processes in the registry's order.
+func (s Selection) resolve(directory netdir.Directory, current *registry.Registry) (processes []registry.Process, err error) {
+	named, err := s.resolveNames(current)
+	if err != nil {
+		return nil, err
 	}
 	residency, err := directory.LoadResidency(current)
 	if err != nil {

@@ -15,6 +15,8 @@ type diagnosis struct {
 	// outages has the problem of each process that does no work, and silentPeers its cut connections, from both ends.
 	outages     map[string]*Problem
 	silentPeers map[string][]string
+	// hostOutage is the entry of outages for every process of a host that is down, or nil.
+	hostOutage *Problem
 	// ledgerFaults and linkFaults have the problem of each ledger and link that passes no message.
 	ledgerFaults map[string]*Problem
 	linkFaults   map[ir.LinkID]*Problem

@@ -58,6 +58,7 @@ const (
 	CauseStopped             Cause = "stopped"
 	CauseFailed              Cause = "failed"
 	CauseUnresponsive        Cause = "unresponsive"
+	CauseHostDown            Cause = "host_down"
 	CauseUnreachable         Cause = "unreachable"
 	CauseCertificateExpired  Cause = "certificate_expired"
 	CauseCertificateExpiring Cause = "certificate_expiring"

@@ -97,8 +97,15 @@ func (d *diagnosis) diagnoseProcesses() (findings []Finding) {
 			"this machine reaches no transport port, so agents, clocks and partitions are not checked")
 		findings = append(findings, Finding{Kind: KindProcess, Name: "all", Condition: OK, Problem: *problem})
 	}
+	downHosts := d.listDownHosts(canProbe)
+	if len(downHosts) > 0 {
+		findings = append(findings, d.diagnoseHosts(downHosts))
+	}
 	for _, process := range d.Registry.Records().Processes {
 		for _, symptom := range d.listSymptoms(process.Name, canProbe) {
+			if slices.Contains(downHosts, process.Host) || d.isRecoveryWaitingForHost(process.Name, symptom) {
+				continue
+			}
 			key := groupKey{processSymptom: symptom, ledger: d.ledgersByReplica[process.Name], role: process.Role}
 			if groups[key] == nil {
 				order = append(order, key)

@@ -111,6 +111,8 @@ func (d *diagnosis) describeBlockers(name string, blockers []ledger.Blocker) *Pr
 		return newProblem(CauseWitnessMissing, "%s has restarted, and its check with %s fails: %v",
 			name, listed, first.Refusal).setRemedy("remove that cause or, only if no block was lost and the clocks are right, run %s",
 			skip)
+	case slices.ContainsFunc(blockers, func(b ledger.Blocker) bool { return d.isWaitingForHost(d.Registry.GetLedger(b.Ledger)) }):
+		return d.hostOutage.addPrefix("%s has restarted, and waits for the rollback check of %s: ", name, listed)
 	case first.Reason == ledger.BlockAnswer:
 		return newProblem(CauseWitnessMissing, "%s has restarted, and applies the answer of %s", name, listed).
 			setRemedy("wait for the ledger's finality delay")

@@ -114,8 +114,8 @@ func (r *Replica) handleElectionTimer() {
 	if !r.recovery.isCurrent && e.campaignCount > 1 {
 		r.repeatPoll()
 	}
-	isLagging := r.getApplyLag() > maxAgentApplyLag && e.campaignCount <= skippedCampaignCount
-	if !r.log.last.isBefore(r.recovery.floor) && !isLagging && !r.hasPendingVote() {
+	isYielding := (r.getApplyLag() > maxAgentApplyLag || r.isDrained()) && e.campaignCount <= skippedCampaignCount
+	if !r.log.last.isBefore(r.recovery.floor) && !isYielding && !r.hasPendingVote() {
 		r.counters.Elections++
 		r.requestPreVotes()
 	}

@@ -86,7 +86,7 @@ func (b *leaderBalancer) sendQuery(r *Replica, peer *member, flags byte) {
 
 func (b *leaderBalancer) receiveQuery(r *Replica, peer *member, reader *wire.Reader) error {
 	flags := reader.Byte()
-	if err := reader.Finish(); err != nil || !r.isServing() {
+	if err := reader.Finish(); err != nil || !r.isServing() || r.isDrained() {
 		return err
 	}
 	var networkDelay time.Duration
@@ -119,6 +119,10 @@ func (l *memberLoad) receiveReport(reader *wire.Reader, now time.Duration) error
 func (b *leaderBalancer) handleTick(r *Replica) {
 	now, successor, previousCommit := r.env.Elapsed(), b.successor, b.tickCommit
 	b.successor, b.tickCommit = nil, r.hardState.Commit
+	if r.isDrained() && r.isLeading() && !r.proposer.isHolding() {
+		b.handOverDrained(r, b.listCurrentFollowers(r, previousCommit))
+		return
+	}
 	isRemote := func(peer *member) bool { return r.config.isOnOtherHost(peer.name, r.self.name) }
 	hasWork := now-r.election.growth.lastAt < balance.MaxSampleAge || r.getReportedLag() > 0
 	// Before rules version 4, a member may be of a release that lacks the frames.

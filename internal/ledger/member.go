@@ -168,7 +168,7 @@ func (r *Replica) receivePeerFrame(peer *member, frame []byte) error {
 	reader := wire.NewReader(frame)
 	kind := reader.Byte()
 	received := readHeader(reader)
-	if reader.Err() != nil || r.machine == nil {
+	if reader.Err() != nil || r.machine == nil || r.getMemberLoss(peer.name) != MemberPresent {
 		return reader.Err()
 	}
 	if peer.incarnation != received.senderIncarnation {

@@ -262,7 +262,7 @@ func (r *Replica) receivePollReply(peer *member, kind byte, reader *wire.Reader)
 		r.joinGroup("genesis", genesisTerm, logPosition{})
 		return nil
 	}
-	if len(r.getSilentMembers()) == 0 {
+	if r.isRoundComplete() {
 		r.finishPollRound(false)
 	}
 	return nil

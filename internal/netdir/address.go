@@ -44,6 +44,10 @@ type ReplicaStatus struct {
 	AwaitsPermit bool `json:"awaits_permit,omitempty"`
 	// Incarnation is the last restore that a current replica has applied.
 	Incarnation ir.Incarnation `json:"incarnation,omitempty"`
+	// HasOriginalDisk is ledger.Replica.HasOriginalDisk.
+	HasOriginalDisk bool `json:"original_disk,omitempty"`
+	// IsDrained is set while the replica's host is drained.
+	IsDrained bool `json:"drained,omitempty"`
 	// IsDiverged is set while the replica does not serve because no majority has its state.
 	IsDiverged bool `json:"diverged,omitempty"`
 	// FirstStartToken identifies a process that waits on an empty disk. See FirstStartPath.

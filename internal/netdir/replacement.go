@@ -13,13 +13,17 @@ import (
 	"github.com/fallowmere/hopgate/registry"
 )
 
-// MapReplacementGenerations returns, by name, the generation that each replaced replica got from its last
-// replacement. A replacement is a revision that changes a key set and raises a process's generation.
+// MapReplacementGenerations returns, by name, the generation that each replaced process got from its last
+// replacement. A replacement raises a replica's generation and changes a key set, or moves an agent to another host.
 func MapReplacementGenerations(current *registry.Registry) (map[string]uint32, error) {
 	generations := map[string]uint32{}
 	hasGeneration := func(process registry.Process) bool { return process.Generation > 0 }
 	if !slices.ContainsFunc(current.GetAllRecords().Processes, hasGeneration) {
 		return generations, nil
+	}
+	hosts := map[string]string{}
+	for _, process := range current.Genesis().Records().Processes {
+		hosts[process.Name] = process.Host
 	}
 	for _, signed := range current.Revisions() {
 		revision, err := registry.DecodeRevision(signed)
@@ -28,6 +32,12 @@ func MapReplacementGenerations(current *registry.Registry) (map[string]uint32, e
 		}
 		for _, process := range ListReplacedReplicas(&revision.Records) {
 			generations[process.Name] = process.Generation
+		}
+		for _, process := range revision.Processes {
+			if host, isKnown := hosts[process.Name]; isKnown && host != process.Host && process.Role != registry.RoleReplica {
+				generations[process.Name] = process.Generation
+			}
+			hosts[process.Name] = process.Host
 		}
 	}
 	return generations, nil

@@ -74,6 +74,10 @@ type node struct {
 	newest atomic.Pointer[registry.Registry]
 	// newestSaved is closed when the attempt to save the revisions of newest has ended. It is nil if none was necessary.
 	newestSaved atomic.Pointer[chan struct{}]
+	// memberLosses maps a lostMember to its ledger.MemberLoss.
+	memberLosses sync.Map
+	// isDrained is probe.Status.IsDrained.
+	isDrained atomic.Bool
 	// clockOffset is a time.Duration.
 	clockOffset  atomic.Int64
 	degradation  atomic.Pointer[netdir.Degradation]

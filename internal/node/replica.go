@@ -118,6 +118,7 @@ func (n *node) newReplica(env actor.Environment, record *registry.Ledger, disk s
 		SavedTime: savedTime, AwaitsClockSync: awaitsClockSync,
 		Disk: disk, Keyring: n.Directory.GetProcessKeyring(n.Name), Verifier: n.signatures, ForceRecovery: n.ForceRecovery,
 		LostReplicas: n.LostReplicas, RestorePermits: &restorePermits{node: n, ledgerName: record.Name},
+		GetMemberLoss: n.getMemberLoss, IsDrained: n.isDrained.Load,
 		Open: func(store statemachine.Store) (statemachine.Machine, error) {
 			machine, err := n.openGateway(record.ID, current, store)
 			if err != nil {
@@ -148,9 +149,9 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) api.Server 
 	serveStatus := http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		var status ledger.Status
 		var witness string
-		var awaitsClockSync bool
+		var awaitsClockSync, hasOriginalDisk bool
 		if err := n.runEvent(request.Context(), func() {
-			status = replica.GetStatus()
+			status, hasOriginalDisk = replica.GetStatus(), replica.HasOriginalDisk()
 			if blockers := replica.ListBlockers(); len(blockers) > 0 && !blockers[0].AwaitsRestore() {
 				witness = n.newest.Load().GetLedgerName(blockers[0].Ledger)
 				awaitsClockSync = blockers[0].AwaitsClockSync()
@@ -166,6 +167,7 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) api.Server 
 			AwaitedWitness: witness, AwaitsRestore: status.AwaitsRestore, AwaitsClockSync: awaitsClockSync,
 			IsDiverged: status.Digests.DisputedHeight > 0, Incarnation: status.Incarnation, IsElected: status.LeaderName == n.Name,
 			FirstStartToken: status.FirstStartToken, AwaitsPermit: status.AwaitsPermit,
+			HasOriginalDisk: hasOriginalDisk, IsDrained: n.isDrained.Load(),
 		})
 	})
 	return api.NewServer(api.Config{
@@ -187,6 +189,7 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) api.Server 
 			"POST " + netdir.SkipWitnessPath:   n.newSkipWitnessHandler(replica),
 			"POST " + netdir.FirstStartPath:    n.newFirstStartHandler(replica),
 			"POST " + netdir.FinishRestorePath: n.newFinishRestoreHandler(replica),
+			"POST " + netdir.LossPath:          http.HandlerFunc(n.serveLossDeclaration),
 			api.ProfilePath:                    http.HandlerFunc(pprof.Index),
 			api.ProfilePath + "profile":        http.HandlerFunc(pprof.Profile),
 			api.ProfilePath + "trace":          http.HandlerFunc(pprof.Trace),

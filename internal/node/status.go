@@ -9,6 +9,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/agent"
 	"github.com/fallowmere/hopgate/internal/api"
 	"github.com/fallowmere/hopgate/internal/keys"
+	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/internal/probe"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -36,8 +37,12 @@ func (r *reporter) serveStatus(caller keys.Identity, stream net.Conn, runEvent f
 		r.installRevision(request.OfferedRevision, runEvent)
 	}
 	n, current := r.node, r.node.newest.Load()
+	if request.IsDrained != nil && n.isLocalOrOperator(caller.Name) {
+		n.isDrained.Store(*request.IsDrained)
+	}
 	status := probe.Status{
-		Revision: current.Revision(), SigningKeys: n.Directory.ListSigningKeys(n.Name),
+		IsDrained: n.isDrained.Load(),
+		Revision:  current.Revision(), SigningKeys: n.Directory.ListSigningKeys(n.Name),
 		IsRestartPending: n.Directory.IsRestartPending(n.Name),
 		RulesVersion:     registry.RulesVersion,
 		RestartingPeers:  r.updateRestartLeases(caller.Name, request.IsRestarting),
@@ -47,6 +52,12 @@ func (r *reporter) serveStatus(caller keys.Identity, stream net.Conn, runEvent f
 	}
 	_ = json.NewEncoder(stream).Encode(status) // It fails only if the caller has left.
 	_, _ = io.CopyN(io.Discard, stream, 2)     // Writes are asynchronous, so the caller closes first, after a newline.
+}
+
+// isLocalOrOperator reports whether the process called name is netdir.OperatorTool or has this process's host.
+func (n *node) isLocalOrOperator(name string) bool {
+	process := n.newest.Load().GetProcess(name)
+	return name == netdir.OperatorTool || process != nil && process.Host == n.process.Host
 }
 
 // updateRestartLeases applies the probe.StatusRequest.IsRestarting of caller, and returns the processes with a lease.

@@ -36,6 +36,8 @@ type StatusRequest struct {
 	OfferedRevision []byte `json:"offered_revision,omitempty"`
 	// IsRestarting, unless nil, adds the calling process to Status.RestartingPeers or removes it.
 	IsRestarting *bool `json:"restarting,omitempty"`
+	// IsDrained, unless nil, sets Status.IsDrained if the caller is the operator or a process of the same host.
+	IsDrained *bool `json:"drained,omitempty"`
 }
 
 // Status is what any process reports to another host, without contacting its peers.
@@ -48,6 +50,8 @@ type Status struct {
 	SigningKeys []ir.PublicKey `json:"signing_keys"`
 	// IsRestartPending is netdir.Directory.IsRestartPending.
 	IsRestartPending bool `json:"restart_pending,omitempty"`
+	// IsDrained is set from `hopgate host drain` until `hopgate host resume` or the end of the process.
+	IsDrained bool `json:"drained,omitempty"`
 	// RestartingPeers names the processes that a rolling restart may have stopped.
 	RestartingPeers []string `json:"restarting_peers,omitempty"`
 	// RulesVersion is the newest that the process's binary implements, or 0 if that is below 4.

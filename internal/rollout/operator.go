@@ -64,14 +64,21 @@ func Open(ctx context.Context, config Config) (*Operator, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := o.open(ctx); err != nil {
+		return nil, errors.Join(err, o.Close())
+	}
+	return o, nil
+}
+
+// open is Open for a locked directory.
+func (o *Operator) open(ctx context.Context) (err error) {
 	o.states = map[ir.LedgerID]*LedgerState{}
 	if err = o.connectLedgers(); err == nil {
 		err = o.catchUp(ctx)
 	}
 	if err == nil && o.IsDryRun {
-		if _, err = o.getSequencer(); err == nil {
-			return o, nil
-		}
+		_, err = o.getSequencer()
+		return err
 	}
 	if err == nil {
 		err = o.prepareSequencer(ctx)
@@ -84,13 +91,13 @@ func Open(ctx context.Context, config Config) (*Operator, error) {
 		err = o.finishRotations()
 	}
 	if err != nil {
-		return nil, errors.Join(err, o.Close())
+		return err
 	}
 	if err := o.reissueRevokedCertificates(); err != nil {
 		// A change such as a revocation needs no authority, and must not wait for its repair.
 		o.Logf("Cannot replace the revoked certificates in %s: %v", o.Directory, err)
 	}
-	return o, nil
+	return nil
 }
 
 // prepareSequencer begins a move if the change needs one, and finishes an interrupted proposal.

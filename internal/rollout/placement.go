@@ -71,19 +71,28 @@ func (o *Operator) loadHosts() ([]topology.Host, error) {
 	return hosts, err
 }
 
-// findSilentHosts returns the set of the hosts that have had a process, and on which none listens now.
-func (o *Operator) findSilentHosts(ctx context.Context) (map[string]bool, error) {
-	records := slices.Clone(o.current.Genesis().Records().Processes)
-	for _, signed := range o.current.Revisions() {
+// listFormerHosts returns the set of the hosts that have had a process.
+func listFormerHosts(current *registry.Registry) (map[string]bool, error) {
+	records := slices.Clone(current.Genesis().Records().Processes)
+	for _, signed := range current.Revisions() {
 		revision, err := registry.DecodeRevision(signed)
 		if err != nil {
 			return nil, err
 		}
 		records = append(records, revision.Processes...)
 	}
-	isSilent := map[string]bool{}
+	hosts := map[string]bool{}
 	for _, process := range records {
-		isSilent[process.Host] = true
+		hosts[process.Host] = true
+	}
+	return hosts, nil
+}
+
+// findSilentHosts returns the set of the hosts that have had a process, and on which none listens now.
+func (o *Operator) findSilentHosts(ctx context.Context) (map[string]bool, error) {
+	isSilent, err := listFormerHosts(o.current)
+	if err != nil {
+		return nil, err
 	}
 	var mutex sync.Mutex
 	var group sync.WaitGroup
@@ -131,22 +140,26 @@ func (o *Operator) resolveTarget(replica *registry.Process, target Target) (Targ
 		}
 	}
 	if !hasProcesses(o.current, target.Host) {
-		target.Address = cmp.Or(target.Address, target.Host) // The default of moveReplica.
+		target.Address = cmp.Or(target.Address, target.Host) // The default of moveProcess.
 	}
 	owners := listHostsAt(o.current, target.Address)
-	if len(owners) > 1 || target.AllowsSharedHost {
+	if len(owners) > 1 || slices.Contains(owners, target.vacatedHost) || target.AllowsSharedHost {
 		return target, nil
 	}
 	if len(owners) == 0 {
 		for _, host := range hosts {
-			if host.Address == target.Address {
+			if host.Address == target.Address && host.Name != target.vacatedHost {
 				owners = append(owners, host.Name)
 			}
 		}
 	}
 	if len(owners) > 0 && !slices.Contains(owners, target.Host) {
-		return target, ir.Errorf(ir.CodeInvalidArgument, "address %s belongs to host %s, not to %s; pass --host %s",
-			target.Address, owners[0], target.Host, owners[0])
+		remedy := "pass --host " + owners[0]
+		if target.vacatedHost != "" {
+			remedy = "name that host as the new one, or correct --address"
+		}
+		return target, ir.Errorf(ir.CodeInvalidArgument, "address %s belongs to host %s, not to %s; %s",
+			target.Address, owners[0], target.Host, remedy)
 	}
 	return target, nil
 }

@@ -3,7 +3,6 @@ package rollout
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"net"
@@ -39,6 +38,9 @@ type Target struct {
 	Port int
 	// AllowsSharedHost accepts a host whose failure would then stop the ledger.
 	AllowsSharedHost bool
+
+	// vacatedHost names a host that loses all its processes, so that Host may take its address.
+	vacatedHost string
 }
 
 // ReplaceReplica moves the replica called name to target, with a new validator key, a new TLS
@@ -47,8 +49,9 @@ type Target struct {
 // itself, when it starts with the committed revision.
 func (o *Operator) ReplaceReplica(ctx context.Context, name string, target Target, activation Activation) error {
 	ledger := netdir.MapReplicasToLedgers(o.current)[name]
-	if ledger == nil {
-		return ir.Errorf(ir.CodeInvalidArgument, "no replica is called %q; `hopgate ps` shows the names", name)
+	if ledger == nil || ledger.Phase == registry.PhaseRetired {
+		return ir.Errorf(ir.CodeInvalidArgument, "no replica is called %q; `hopgate ps` shows the names, and "+
+			"`hopgate host replace` moves agents", name)
 	}
 	validators := o.current.GetValidators(ledger.ID)
 	if int(validators.Active) < len(validators.Epochs) && !validators.Epochs[len(validators.Epochs)-1].Revoked {
@@ -61,7 +64,7 @@ func (o *Operator) ReplaceReplica(ctx context.Context, name string, target Targe
 	if err != nil {
 		return err
 	}
-	moved, err := moveReplica(o.current, *o.current.GetProcess(name), target)
+	moved, err := moveProcess(o.current.GetAllRecords().Processes, *o.current.GetProcess(name), target)
 	if err == nil && !target.AllowsSharedHost {
 		err = checkMove(o.current, validators, &moved)
 	}
@@ -77,14 +80,7 @@ func (o *Operator) ReplaceReplica(ctx context.Context, name string, target Targe
 	change.appendEpoch(o.current, change.addKeySet(validators), []string{name}, 0)
 	changes := registry.Records{KeySets: change.keySets, Processes: []registry.Process{moved}}
 	if err := o.saveRevision(ctx, fmt.Sprintf("replace %s at %s", name, moved.Address), changes, func() error {
-		authority, err := o.Directory.LoadAuthority()
-		if err != nil {
-			return err
-		}
-		if err := o.prepareReplacement(ctx, previous, &moved); err != nil {
-			return err
-		}
-		return errors.Join(o.saveKeys(&change), o.Directory.SaveProcess(authority, &moved, nil))
+		return o.saveReplacementSecrets(ctx, &change, moved)
 	}); err != nil {
 		return err
 	}
@@ -104,6 +100,23 @@ func (o *Operator) ReplaceReplica(ctx context.Context, name string, target Targe
 	}
 	o.Logf("Write the bundle with `hopgate bundle --host %s --output DIRECTORY`, install it on that host, and start %s there.", moved.Host, name)
 	return nil
+}
+
+// saveReplacementSecrets saves the signing keys of change and the certificates of the new records moved.
+func (o *Operator) saveReplacementSecrets(ctx context.Context, change *keyChange, moved ...registry.Process) error {
+	authority, err := o.Directory.LoadAuthority()
+	if err != nil {
+		return err
+	}
+	for _, process := range moved {
+		if err := o.prepareReplacement(ctx, o.current.GetProcess(process.Name), &process); err != nil {
+			return err
+		}
+		if err := o.Directory.SaveProcess(authority, &process, nil); err != nil {
+			return err
+		}
+	}
+	return o.saveKeys(change)
 }
 
 // prepareReplacement records that a disk in the operator's directory is from before the replacement, and stops
@@ -211,51 +224,57 @@ func (o *Operator) probeReplacement(ctx context.Context, ledger *registry.Ledger
 	return nil
 }
 
-// moveReplica returns the record of replica at target.
-func moveReplica(current *registry.Registry, replica registry.Process, target Target) (registry.Process, error) {
-	target.Host = cmp.Or(target.Host, replica.Host)
+// moveProcess returns the record of moved at target, beside processes.
+func moveProcess(processes []registry.Process, moved registry.Process, target Target) (registry.Process, error) {
+	target.Host = cmp.Or(target.Host, moved.Host)
 	if err := registry.CheckName(target.Host); err != nil {
-		return replica, ir.Errorf(ir.CodeInvalidArgument, "host %v", err)
+		return moved, ir.Errorf(ir.CodeInvalidArgument, "host %v", err)
 	}
-	if (target.Host == topology.LocalHost) != (replica.Host == topology.LocalHost) {
-		return replica, ir.Errorf(ir.CodeInvalidArgument, "a replica cannot move from host %s to %s: host %s is for networks without a hosts file, which listen on loopback only",
-			replica.Host, target.Host, topology.LocalHost)
+	if (target.Host == topology.LocalHost) != (moved.Host == topology.LocalHost) {
+		return moved, ir.Errorf(ir.CodeInvalidArgument, "a process cannot move from host %s to %s: host %s is for networks without a hosts file, which listen on loopback only",
+			moved.Host, target.Host, topology.LocalHost)
 	}
-	for _, process := range current.Records().Processes {
+	for _, process := range processes {
 		if process.Host == target.Host {
 			target.Address = cmp.Or(target.Address, netdir.GetHost(process.Address))
 		}
 	}
 	target.Address = cmp.Or(target.Address, target.Host)
 	if err := topology.CheckHostAddress(target.Address); err != nil {
-		return replica, ir.Errorf(ir.CodeInvalidArgument, "%v", err)
+		return moved, ir.Errorf(ir.CodeInvalidArgument, "%v", err)
 	}
-	if netdir.IsLoopback(net.JoinHostPort(target.Address, "1")) != netdir.IsLoopback(replica.Address) {
-		return replica, ir.Errorf(ir.CodeInvalidArgument, "a replica cannot move between %s and %s: only one is a loopback address",
-			replica.Address, target.Address)
+	if netdir.IsLoopback(net.JoinHostPort(target.Address, "1")) != netdir.IsLoopback(moved.Address) {
+		return moved, ir.Errorf(ir.CodeInvalidArgument, "a process cannot move between %s and %s: only one is a loopback address",
+			moved.Address, target.Address)
 	}
 	owners, nextPort := map[int]string{}, 0
-	for _, process := range current.Records().Processes {
+	for _, process := range processes {
 		for _, address := range []string{process.Address, process.APIAddress} {
 			if hostAddress, port := splitAddress(address); hostAddress == target.Address {
 				owners[port], nextPort = process.Name, max(nextPort, port+1)
 			}
 		}
 	}
-	_, ownPort := splitAddress(replica.Address)
+	_, ownPort := splitAddress(moved.Address)
 	port := cmp.Or(target.Port, nextPort, ownPort)
 	if port < 1 || port >= maxPort {
-		return replica, ir.Errorf(ir.CodeInvalidArgument, "port is %d, expected 1 to %d", port, maxPort-1)
+		return moved, ir.Errorf(ir.CodeInvalidArgument, "port is %d, expected 1 to %d", port, maxPort-1)
 	}
-	for _, used := range []int{port, port + 1} {
-		if owner := owners[used]; owner != "" && owner != replica.Name {
-			return replica, ir.Errorf(ir.CodeInvalidArgument, "port %d of %s belongs to %s; choose another with --port",
+	ports := []int{port, port + 1}
+	if moved.Role != registry.RoleReplica {
+		ports = ports[:1]
+	}
+	for _, used := range ports {
+		if owner := owners[used]; owner != "" && owner != moved.Name {
+			return moved, ir.Errorf(ir.CodeInvalidArgument, "port %d of %s belongs to %s; choose another with --port",
 				used, target.Address, owner)
 		}
 	}
-	replica.Host = target.Host
-	replica.Address, replica.APIAddress = net.JoinHostPort(target.Address, strconv.Itoa(port)), net.JoinHostPort(target.Address, strconv.Itoa(port+1))
-	return replica, nil
+	moved.Host, moved.Address = target.Host, net.JoinHostPort(target.Address, strconv.Itoa(port))
+	if moved.Role == registry.RoleReplica {
+		moved.APIAddress = net.JoinHostPort(target.Address, strconv.Itoa(port+1))
+	}
+	return moved, nil
 }
 
 // splitAddress returns zero values for an address that is not host:port.

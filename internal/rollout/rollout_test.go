@@ -505,7 +505,7 @@ func TestMoveReplica(t *testing.T) {
 		{Target{Address: "127.0.0.9:80"}, "without a port"},
 		{Target{Port: 65535}, "expected 1 to 65534"},
 	} {
-		moved, err := moveReplica(current, replica, test.target)
+		moved, err := moveProcess(current.Records().Processes, replica, test.target)
 		actual := moved.Address
 		if err != nil {
 			actual = err.Error()
@@ -519,7 +519,7 @@ func TestMoveReplica(t *testing.T) {
 func TestLedgerIsAddedAfterAMoveToAHighPort(t *testing.T) {
 	n := newFakeNetwork(t, 4)
 	_, err := n.runChange(func(o *Operator) error {
-		moved, err := moveReplica(o.current, *o.current.GetProcess("a-r1"), Target{Port: 20000})
+		moved, err := moveProcess(o.current.Records().Processes, *o.current.GetProcess("a-r1"), Target{Port: 20000})
 		requireNoError(t, err)
 		requireNoError(t, o.Revise(t.Context(), "move a-r1", registry.Records{Processes: []registry.Process{moved}}))
 		return o.Extend(t.Context(), []topology.Ledger{{Name: "c", Replicas: 7}}, nil, Activation{})

@@ -132,3 +132,14 @@ func (a *portAllocator) assignAddresses(process *registry.Process, host *Host) e
 	}
 	return nil
 }
+
+// CheckCapacity fails unless a hosts file may have the host's Cores and Site, each of which may be zero.
+func (h *Host) CheckCapacity() error {
+	if h.Cores < 0 || h.Cores > maxCores {
+		return newArgumentError("cores is %d, expected 1 to %d", h.Cores, maxCores)
+	}
+	if err := registry.CheckName(h.Site); err != nil && h.Site != "" {
+		return newArgumentError("site: %v", err)
+	}
+	return nil
+}

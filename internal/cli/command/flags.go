@@ -20,3 +20,9 @@ func AddDigestFlag(flags *pflag.FlagSet, usage string) *ir.Hash {
 	})
 	return digest
 }
+
+// AddInstallFlags adds the flags with the paths that a bundle's systemd units use.
+func AddInstallFlags(flags *pflag.FlagSet, directory, executable *string) {
+	flags.StringVar(directory, "install-directory", "/var/lib/hopgate", "path of the bundle on the host, for the units")
+	flags.StringVar(executable, "install-executable", "/usr/local/bin/hopgate", "path of the binary on the host, for the units")
+}

@@ -28,8 +28,7 @@ func newBundleCommand(c *command.Context) *cobra.Command {
 	flags.Lookup("replacement").Hidden = true
 	flags.BoolVar(&options.AllowsMissingKeys, "allow-missing-keys", false,
 		"write the bundle although this directory lacks signing keys of the host")
-	flags.StringVar(&options.InstallDirectory, "install-directory", "/var/lib/hopgate", "path of the bundle on the host, for the units")
-	flags.StringVar(&options.InstallExecutable, "install-executable", "/usr/local/bin/hopgate", "path of the binary on the host, for the units")
+	command.AddInstallFlags(flags, &options.InstallDirectory, &options.InstallExecutable)
 	bundle.MarkFlagsOneRequired("host", "all-hosts", "client")
 	bundle.MarkFlagsMutuallyExclusive("host", "all-hosts", "client")
 	bundle.RunE = func(running *cobra.Command, _ []string) error {

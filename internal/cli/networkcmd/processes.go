@@ -9,6 +9,7 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/cli/command"
 	"github.com/fallowmere/hopgate/internal/deploy"
+	"github.com/fallowmere/hopgate/ir"
 )
 
 func addLaunchFlags(c *command.Context, target *cobra.Command, verb string) *deploy.Options {
@@ -107,19 +108,29 @@ func newUpCommand(c *command.Context) *cobra.Command {
 
 func newDownCommand(c *command.Context) *cobra.Command {
 	var host string
+	var isForced bool
 	down := &cobra.Command{
 		Use:               "down [PROCESS|LEDGER...]",
 		Short:             "Stop the processes and keep the data",
 		ValidArgsFunction: c.CompleteProcessNames,
 		RunE: func(running *cobra.Command, names []string) error {
-			stoppedCount, err := deploy.Down(running.Context(), c.Directory, deploy.Selection{Names: names, Host: host})
+			selection := deploy.Selection{Names: names, Host: host}
+			if host != "" && !isForced {
+				if err := deploy.PrepareDown(running.Context(), c.Directory, selection, c.Logf); ir.GetCode(err) == ir.CodeUnavailable {
+					return fmt.Errorf("%w\nNo process was stopped. --force stops them nevertheless", err)
+				} else if err != nil {
+					return err
+				}
+			}
+			stoppedCount, err := deploy.Down(running.Context(), c.Directory, selection)
 			if err != nil {
 				return err
 			}
 			return c.Print(map[string]int{"stopped": stoppedCount}, "Stopped %d processes.", stoppedCount)
 		},
 	}
-	down.Flags().StringVar(&host, "host", "", "only the processes of this host")
+	down.Flags().StringVar(&host, "host", "", "only the processes of this host, if every group keeps its quorum without them")
+	down.Flags().BoolVar(&isForced, "force", false, "with --host: stop them even if that breaks a quorum")
 	return down
 }
 
@@ -180,6 +191,8 @@ func getProcessCells(process *deploy.Process) []any {
 		state = "awaits restore"
 	case process.Replica != nil && process.IsDiverged:
 		state = "diverged"
+	case process.Replica != nil && process.IsDrained:
+		state += ", drained"
 	}
 	return []any{process.Name, process.Role, ledger, process.Host, pid, state}
 }

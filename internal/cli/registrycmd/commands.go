@@ -26,7 +26,7 @@ const (
 func NewCommands(c *command.Context) []*cobra.Command {
 	return []*cobra.Command{
 		newLedgerCommand(c), newLinkCommand(c), newProfileCommand(c), newPolicyCommand(c), newApplicationCommand(c),
-		newClientCommand(c), newRegistryCommand(c), newReplicaCommand(c), newCertificateCommand(c),
+		newClientCommand(c), newRegistryCommand(c), newReplicaCommand(c), newHostCommand(c), newCertificateCommand(c),
 	}
 }
 

@@ -1,0 +1,90 @@
+package ledger
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fallowmere/hopgate/internal/storage/storagetest"
+)
+
+// memberLosses is the operator's declaration, which all replicas of a group share.
+type memberLosses map[string]MemberLoss
+
+func (l memberLosses) configure(config *Config) {
+	config.GetMemberLoss = func(name string) MemberLoss { return l[name] }
+}
+
+// commitOnMajority commits the transaction "final" on only the first majority of the group, and returns that.
+func (g *testGroup) commitOnMajority() []*testReplica {
+	holders := g.replicas[:len(g.replicas)/2+1]
+	g.checkConvergence()
+	g.world.Partition(getNames(holders...), getNames(g.getOthers(holders...)...))
+	g.waitUntil("leader of the majority", 5*time.Second, func() bool { return slices.Contains(holders, g.findLeader()) })
+	g.expectCode(g.submit(g.findLeader(), "final"), "")
+	for _, replica := range g.replicas {
+		g.world.PowerOff(replica.name)
+	}
+	g.world.Heal()
+	return holders
+}
+
+// Each case loses lostCount holders of the last block, and gives damagedCount others an old copy or an empty disk.
+func TestGroupRecoversWithoutLostMembersExactlyIfAnOriginalHasEveryBlock(t *testing.T) {
+	t.Parallel()
+	for size := 4; size <= 7; size++ {
+		majority := size/2 + 1
+		for lostCount := 1; lostCount <= size-majority; lostCount++ {
+			for damagedCount := 0; lostCount+damagedCount <= majority; damagedCount++ {
+				checkRecoveryWithoutLostMembers(t, size, lostCount, damagedCount)
+			}
+		}
+	}
+}
+
+func checkRecoveryWithoutLostMembers(t *testing.T, size, lostCount, damagedCount int) {
+	losses := memberLosses{}
+	g := newTestGroup(t, uint64(lostCount+damagedCount), size, losses.configure)
+	backup := g.backUp()
+	holders := g.commitOnMajority()
+	lost, survivors := holders[:lostCount], g.replicas[lostCount:]
+	for index, replica := range survivors[:damagedCount] {
+		if replica.disk = backup.disks[replica].CopyFiles(); index == 1 {
+			replica.disk = storagetest.NewMemoryDisk(false)
+		}
+	}
+	g.start(survivors...)
+	for _, loss := range []MemberLoss{MemberExcluded, MemberLost} {
+		if g.world.RunFor(10 * time.Second); g.findLeader() != nil {
+			t.Fatalf("%d members have a leader before the loss %d of %d", size, loss, lostCount)
+		}
+		for _, replica := range lost {
+			losses[replica.name] = loss
+		}
+	}
+	g.world.RunFor(10 * time.Second)
+	if isSafe := lostCount+damagedCount < len(holders); (g.findLeader() != nil) != isSafe {
+		t.Fatalf("with %d members, %d lost and %d damaged, the leader is %v", size, lostCount, damagedCount, g.findLeader())
+	} else if isSafe {
+		g.commitNext()
+		for _, replica := range lost {
+			replica.disk = storagetest.NewMemoryDisk(false)
+		}
+	}
+	// If the group still waits, nothing keeps it from using the disks that were declared lost.
+	clear(losses)
+	g.start(lost...)
+	g.checkConvergence()
+	if _, err := g.findLeader().Peek().Query([]byte("final")); err != nil {
+		t.Errorf("with %d members, %d lost and %d damaged, the final block is missing: %v", size, lostCount, damagedCount, err)
+	}
+}
+
+func TestExcludedLeaderIsReplaced(t *testing.T) {
+	losses := memberLosses{}
+	g := newTestGroup(t, 1, 5, losses.configure)
+	excluded := g.waitForLeader()
+	losses[excluded.name] = MemberExcluded
+	g.waitForSuccessor(excluded, 5*time.Second)
+	g.commitNext()
+}
