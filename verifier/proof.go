@@ -102,13 +102,14 @@ func checkOutcome(contents *Contents) *ir.Error {
 }
 
 func isVerdictPossible(verdict ir.Verdict, kind ir.AttemptKind, header *ir.Header, decidedAt ir.Time) bool {
+	isLate := decidedAt > header.Deadline
 	switch verdict {
 	case ir.VerdictExecuted, ir.VerdictApplicationError:
 		return kind == ir.KindDeliver && decidedAt <= header.Deadline
 	case ir.VerdictExpired:
-		return decidedAt > header.Deadline
+		return isLate
 	case ir.VerdictCancelled:
-		return kind == ir.KindCancel || kind == ir.KindExpire && decidedAt <= header.Deadline // a retirement
+		return kind == ir.KindCancel || kind == ir.KindExpire && !isLate // a retirement
 	case ir.VerdictPolicyRefused:
 		return kind == ir.KindDeliver
 	case ir.VerdictChannelClosed:

@@ -60,7 +60,9 @@ var pagePlans = map[string]pagePlan{
 		setup: `echo "$PAGE_YAML" > hosts.yaml; hopgate topology generate --ledgers 3 --hubs 1 > topology.json`,
 	},
 	"monitoring.md": {setup: `ln -s "$REPOSITORY/monitoring" .`},
-	"operations.md": {excludedLines: map[string]string{
+	"operations.md": {setup: "hopgate ledger add delta --replicas 4 --finality-delay 100ms --link beta:light_client", excludedLines: map[string]string{
+		"hopgate host":                          reasonOtherMachine,
+		"hopgate down --dir /var/lib/hopgate":   reasonOtherMachine,
 		"hopgate replica replace hub-r2 --host": reasonOtherMachine,
 		"hopgate bundle --host host-7":          reasonOtherMachine,
 		"hopgate up --dir /var/lib/hopgate":     reasonOtherMachine,

@@ -66,14 +66,15 @@ export interface JourneyReport extends ReportBase {
 export type Report = JourneyReport | StatusReport;
 
 function isVerdictAllowed(verdict: Verdict, { header, attempt: { kind }, checkpoint }: Journey): boolean {
+  const isLate = checkpoint.time > header.deadline;
   switch (verdict) {
     case "executed":
     case "application_error":
       return kind === "deliver" && checkpoint.time <= header.deadline;
     case "expired":
-      return checkpoint.time > header.deadline;
+      return isLate;
     case "cancelled":
-      return kind === "cancel" || (kind === "expire" && checkpoint.time <= header.deadline); // a retirement
+      return kind === "cancel" || (kind === "expire" && !isLate); // a retirement
     case "policy_refused":
       return kind === "deliver";
     case "channel_closed":
