@@ -36,7 +36,7 @@ So the interval is the only lever. In the model, 40 ms gives 112 ms for 9.7 core
 | The rule | The level is a fixed function of the load, with hysteresis | An integrating controller. Sixty of them on one machine can drift to any mix of intervals with the same total |
 | The shortest interval | 0.8 of the configured one, from about 400 messages/s | As short as idle cores allow. At 3,000/s that would double the network's CPU |
 | Steps | About 1.3 times. A heartbeat tells producers the tick's time on the leader's clock | Doubling, which let a producer keep its phase. One step changed the load by more than any useful hysteresis |
-| Whose load | The busiest of the leader's loop, its machine, and the mean of its followers' machines | The leader's alone. Balancing moves it to the idlest machine, and followers do most of the work |
+| Whose load | The busiest of the leader's loop, its machine, and its second-busiest follower's machine | The leader's alone: balancing moves it to the idlest machine, and followers do most of the work. The followers' mean (f50ca693): on 16 × 2 cores it left machines 8 to 42% idle, and the hubs' replicas starved on the busiest |
 | A step of the load | Its level in one window, if the admitted work has grown by half | Any busy second. One hiccup would then cost ten slow seconds |
 
 A block costs most at its finality, up to 12 s after it closes, so the control loop has that dead time. My first version ignored it, and sampled only at `Apply`. It now samples when blocks close, and waits a
@@ -60,6 +60,9 @@ A network of 10 ledgers ran at 6,000 messages/s on 4 cores that other work also 
 The product is between the last two rows. The favoured processes wait about a quarter less. The difference in p99 is within the noise.
 
 ## Tried and dropped
+
+**A lower weight for the other replicas**, through `/proc/self/autogroup`, which needs no privilege and is reversible. A star of 13 ledgers ran at 9,000 messages/s on 3 shared cores, in five rounds of 7 s.
+With 5 nice levels, the hub's leader waited 2.3 s per second instead of 2.8, and the other leaders 7.5 instead of 4.4. The mean of the seconds' p99 rose from 200 to 268 ms. That hub was not short of its share.
 
 **A spare signer**, so that a certificate does not wait for the slowest of a majority. On 14 ledgers side by side, once, the mean `signing` fell from 3.7 to 3.0 ms, and at the hub from 1.28 to 1.15 ms, for 3% more CPU.
 

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/actor"
@@ -25,17 +26,19 @@ func newScheduler(r *Replica) schedule.Scheduler {
 	}, r.env.Elapsed())
 }
 
-// combineLoads returns own, with the mean of the peers' machines instead of its own if they are busier.
-// Followers do most of a block's work.
+// combineLoads returns own, with the values of the second-busiest peer's machine if that is busier than its own.
+// Followers do most of a block's work, and the busiest machines make the tail. One of them alone does not count, because
+// its roles move away, and its load may be none of the network's.
 func combineLoads(own actor.Load, peers []*member, now time.Duration) actor.Load {
-	var utilization, runQueueRatio, count float64
+	var loads []actor.Load
 	for _, peer := range peers {
-		if report := &peer.load.report; now < peer.load.expiresAt && report.Cores > 0 {
-			utilization, runQueueRatio, count = utilization+report.Utilization, runQueueRatio+report.RunQueueRatio, count+1
+		if now < peer.load.expiresAt {
+			loads = append(loads, peer.load.report.Load)
 		}
 	}
-	if utilization > own.Utilization*count {
-		own.Utilization, own.RunQueueRatio = utilization/count, runQueueRatio/count
+	slices.SortStableFunc(loads, func(a, b actor.Load) int { return cmp.Compare(b.Utilization, a.Utilization) })
+	if len(loads) > 1 && loads[1].Utilization > own.Utilization {
+		own.Utilization, own.RunQueueRatio = loads[1].Utilization, loads[1].RunQueueRatio
 	}
 	return own
 }

@@ -16,12 +16,15 @@ func TestBlockRateFollowsTheLoadOfTheMembersMachines(t *testing.T) {
 	g.startLoad(10 * time.Millisecond)
 	busy, calm := actor.Load{Cores: 2, Utilization: 0.82, RunQueueRatio: 3}, actor.Load{Cores: 2, Utilization: 0.3}
 	for _, test := range []struct {
-		leaderLoad, followerLoad actor.Load
-		expectedCount            uint64
-	}{{busy, busy, 100}, {calm, calm, 200}, {calm, busy, 100}} {
+		leaderLoad        actor.Load
+		busyFollowerCount int
+		expectedCount     uint64
+	}{{busy, 3, 100}, {calm, 1, 200}, {calm, 2, 100}} {
 		leader := g.findLeader()
-		for _, replica := range g.replicas {
-			g.world.SetLoad(replica.name, test.followerLoad)
+		for index, follower := range g.getOthers(leader) {
+			if g.world.SetLoad(follower.name, calm); index < test.busyFollowerCount {
+				g.world.SetLoad(follower.name, busy)
+			}
 		}
 		g.world.SetLoad(leader.name, test.leaderLoad)
 		g.world.RunFor(20 * time.Second)
