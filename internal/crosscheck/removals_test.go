@@ -250,7 +250,7 @@ var proofRemovals = []removal{
 		forceFalse(goProof, "checkpoint.Time == 0"), replaceText(jsVerify, "checkpoint.time !== 0", "true")),
 	newRemoval("decided_before_arrival",
 		forceFalse(goProof, "hops[last].ReceivedAt >"), forceTrue(jsVerify, "(hops.at(-1)")),
-	newRemoval("executed_after_deadline", replaceText(goProof, "decidedAt <= header.Deadline", "true"),
+	newRemoval("executed_after_deadline", replaceText(goProof, "KindDeliver && decidedAt <= header.Deadline", "KindDeliver"),
 		replaceText(jsVerify, `"deliver" && checkpoint.time <= header.deadline`, `"deliver"`)),
 	newRemoval("executed_by_cancel",
 		forceFalse(goProof, "!isVerdictPossible"), replaceText(jsVerify, "isVerdictAllowed(verdict, journey)", "true")),
