@@ -33,13 +33,14 @@ type logGrowth struct {
 	// startedAt is the end of the last gap, or of the last window below the busy rate.
 	startedAt, lastAt, windowStartedAt time.Duration
 	windowByteCount                    int
-	// isBusy is set if the last window had the busy rate.
-	isBusy bool
+	// isNearlyBusy is set if the last window had half of the busy rate, so that a growing load finds the gaps short.
+	isNearlyBusy bool
 }
 
 func (g *logGrowth) recordAppend(byteCount, busyRate int, now time.Duration) {
 	if window := now - g.windowStartedAt; window >= rateWindow {
-		if g.isBusy = float64(g.windowByteCount) >= float64(busyRate)*window.Seconds(); !g.isBusy {
+		rate := float64(g.windowByteCount) / window.Seconds()
+		if g.isNearlyBusy = 2*rate >= float64(busyRate); rate < float64(busyRate) {
 			g.startedAt = now
 		}
 		g.windowStartedAt, g.windowByteCount = now, 0
@@ -54,7 +55,7 @@ func (g *logGrowth) recordAppend(byteCount, busyRate int, now time.Duration) {
 // log can be steady, and a failover loses few blocks. Such an entry is still large enough to share its fixed costs.
 func (p *proposer) getEntrySpan() time.Duration {
 	span := p.replica.config.EntrySpan
-	if p.replica.election.growth.isBusy {
+	if p.replica.election.growth.isNearlyBusy {
 		return min(span, maxBusyGap-p.scheduler.GetInterval())
 	}
 	return span

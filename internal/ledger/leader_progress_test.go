@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/actor"
+	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/storage"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -173,4 +174,38 @@ func TestReadsDoNotRepeatTheEntriesOfAnUnansweredProbe(t *testing.T) {
 	}
 	g.start(stalled)
 	g.checkConvergence()
+}
+
+// computingEnvironment has a monotonic clock that includes the time of a computation within an event.
+type computingEnvironment struct {
+	actor.Environment
+	computeTime time.Duration
+}
+
+func (e *computingEnvironment) Elapsed() time.Duration { return e.Environment.Elapsed() + e.computeTime }
+
+func TestBacklogOfSlowBlocksIsAppliedInBoundedEvents(t *testing.T) {
+	t.Parallel()
+	const blockDuration = maxApplySlice * 3 / 4
+	g := newTestGroup(t, 1, 4, func(config *Config) { config.FinalityDelay = 2 * ir.Second })
+	leader := g.waitForLeader()
+	stopLoad := g.startLoad(20 * time.Millisecond)
+	g.world.RunFor(time.Second)
+	stopLoad()
+	g.world.RunFor(900 * time.Millisecond)
+	leader.pipeline.pause.isReached = true
+	g.world.RunFor(3 * time.Second)
+	env, firstHeight, height := &computingEnvironment{Environment: leader.env}, leader.applied.height, leader.applied.height
+	leader.env, leader.pipeline.pause = env, entryPause{}
+	leader.config.OnBlock = func(statemachine.Machine) { env.computeTime += blockDuration }
+	g.waitUntil("applied backlog", time.Second, func() bool {
+		if leader.applied.height > height+2 {
+			t.Fatalf("one event applied %d blocks of %s each", leader.applied.height-height, blockDuration)
+		}
+		height = leader.applied.height
+		return height == uint64(len(g.blocks))
+	})
+	if height < firstHeight+10 {
+		t.Fatalf("the backlog had %d blocks, expected at least 10", height-firstHeight)
+	}
 }
