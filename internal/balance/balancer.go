@@ -35,17 +35,23 @@ func (p *persistence) addObservation(holds bool, threshold, now time.Duration) b
 
 // Balancer decides the moves of one role. The zero value is valid.
 type Balancer struct {
-	// anyCause includes the time of slowCause.
-	anyCause, slowCause persistence
+	// anyCause includes the time of the others. Each cause needs its own wait: with a shared one, all roles of a busy
+	// machine would be due at the moment at which it saturates.
+	anyCause, saturatedCause, slowCause persistence
 	// spreadFraction is drawn once for each period in which a cause lasts.
 	spreadFraction float64
 	// movesExpireAt advances by moveInterval with each move.
 	movesExpireAt time.Duration
 }
 
+func (b *Balancer) restartWaits(now time.Duration) {
+	restarted := persistence{observedAt: now}
+	b.anyCause, b.saturatedCause, b.slowCause = restarted, restarted, restarted
+}
+
 // RecordMove counts a move of the role, whoever made it, against the limit of their rate.
 func (b *Balancer) RecordMove(now time.Duration) {
-	b.anyCause, b.slowCause = persistence{observedAt: now}, persistence{observedAt: now}
+	b.restartWaits(now)
 	b.movesExpireAt = min(max(b.movesExpireAt, now)+moveInterval, now+freeMoveCount*moveInterval)
 }
 
@@ -59,16 +65,13 @@ func (b *Balancer) Decide(holder *Report, candidates []Candidate, now time.Durat
 	getThreshold := func(spread time.Duration) time.Duration {
 		return minPersistence + time.Duration(b.spreadFraction*float64(spread))
 	}
-	spread := busySpread
-	if cause == CauseSaturated {
-		spread = saturatedSpread
-	}
-	isDue := b.anyCause.addObservation(cause != CauseNone, getThreshold(spread), now)
+	isDue := b.anyCause.addObservation(cause != CauseNone, getThreshold(busySpread), now)
+	isDue = b.saturatedCause.addObservation(cause == CauseSaturated, getThreshold(saturatedSpread), now) || isDue
 	isSlow := b.slowCause.addObservation(cause == CauseSlow, getThreshold(slowSpread), now)
 	// A busy holder leaves one of the free moves, so that the role can still leave a slow machine.
 	freeCount := (now + freeMoveCount*moveInterval - b.movesExpireAt) / moveInterval
 	if isSlow && freeCount > 0 || isDue && freeCount > 1 {
-		b.anyCause.duration, b.slowCause.duration = 0, 0
+		b.restartWaits(now)
 		return id, cause
 	}
 	return 0, CauseNone

@@ -2,7 +2,9 @@ package balance
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -96,6 +98,43 @@ func TestRolesLeaveAnImpairedMachineForGood(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRolesOfABusyMachineThatSaturatesLeaveOneByOne(t *testing.T) {
+	const holderCount = 100
+	random, light := rand.New(rand.NewPCG(1, 0)), []Candidate{{Report: Report{Load: actor.Load{Cores: 2}}}}
+	moveCounts := map[time.Duration]int{}
+	for range holderCount {
+		var balancer Balancer
+		for now, cause := tickInterval, CauseNone; cause == CauseNone; now += tickInterval {
+			holder := Report{Load: actor.Load{Cores: 2, Utilization: 0.8, RunQueueRatio: 3}, MeanUtilization: 0.8}
+			if now > 8*time.Second {
+				holder.Utilization = 0.95
+			}
+			if _, cause = balancer.Decide(&holder, light, now, random); cause != CauseNone {
+				moveCounts[now.Truncate(time.Second)]++
+			}
+		}
+	}
+	if peakCount := slices.Max(slices.Collect(maps.Values(moveCounts))); peakCount > holderCount/4 {
+		t.Errorf("%d of %d roles moved in one second", peakCount, holderCount)
+	}
+}
+
+func TestFluctuatingLoadMovesARoleSeldom(t *testing.T) {
+	runOnClusters(t, func(t *testing.T, c *cluster, _ float64) {
+		c.stealDeviation = 0.08
+		c.runFor(time.Minute)
+		moveCount, demandSum := 0, 0.0
+		for range 120 {
+			count, _ := c.runFor(time.Second)
+			moveCount, demandSum = moveCount+count, demandSum+c.getDemands()[c.roles[0].holder]
+		}
+		t.Logf("RESULT moves %d hub %.3f", moveCount, demandSum/120)
+		if moveCount > roleCount {
+			t.Errorf("%d moves in two minutes, expected at most one per role", moveCount)
+		}
+	})
 }
 
 func TestNothingMovesBetweenEquallyImpairedMachines(t *testing.T) {

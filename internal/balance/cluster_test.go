@@ -1,6 +1,7 @@
 package balance
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -15,10 +16,14 @@ const (
 	hubCost, leaderCost    = 0.3, 0.06
 	// loadNoise is the standard deviation of a machine's utilization in one second.
 	loadNoise = 0.04
+	// stealPeriod is in seconds.
+	stealPeriod = 10.0
 )
 
 type machine struct {
-	baseLoad                 float64
+	baseLoad float64
+	// stolenLoad is a random walk around 0, with the cluster's stealDeviation and a memory of stealPeriod.
+	stolenLoad               float64
 	networkDelay, localDelay time.Duration
 	sampler                  Sampler
 	// reported is what other machines know, which is one interval older than measured.
@@ -36,11 +41,12 @@ type role struct {
 
 // cluster models machines that measure their noisy load once a second.
 type cluster struct {
-	random    *rand.Rand
-	now       time.Duration
-	coreCount float64
-	machines  []machine
-	roles     [roleCount]role
+	random         *rand.Rand
+	now            time.Duration
+	coreCount      float64
+	machines       []machine
+	roles          [roleCount]role
+	stealDeviation float64
 	// followingDelay is added to the local delay of the holder of the first role.
 	followingDelay time.Duration
 }
@@ -62,7 +68,7 @@ func newCluster(seed uint64, machineCount int, coreCount, utilization float64) *
 // getDemands returns the work of each machine as a fraction of its cores.
 func (c *cluster) getDemands() (demands []float64) {
 	for _, m := range c.machines {
-		demands = append(demands, m.baseLoad/c.coreCount)
+		demands = append(demands, m.baseLoad/c.coreCount+m.stolenLoad)
 	}
 	for _, r := range c.roles {
 		demands[r.holder] += r.cost / c.coreCount
@@ -86,6 +92,9 @@ func (c *cluster) runFor(duration time.Duration) (moveCount int, peakDemand floa
 		for index, demand := range demands {
 			m, utilization := &c.machines[index], min(max(demand+loadNoise*c.random.NormFloat64(), 0), 1)
 			load := actor.Load{Cores: c.coreCount, Utilization: utilization, RunQueueRatio: demand * demand * 2}
+			if c.stealDeviation > 0 {
+				m.stolenLoad += c.stealDeviation*math.Sqrt(2/stealPeriod)*c.random.NormFloat64() - m.stolenLoad/stealPeriod
+			}
 			m.reported, m.measured = m.measured, m.sampler.AddSample(load, m.networkDelay, m.localDelay, c.now)
 		}
 	}
