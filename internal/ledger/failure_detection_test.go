@@ -48,6 +48,21 @@ func TestBusyLedgerAndItsAgentsReplaceAHungLeaderInHalfASecond(t *testing.T) {
 	})
 }
 
+func TestSuccessorOfAHungLeaderWithWorkTellsTheAgentsAtOnce(t *testing.T) {
+	runSeeds(t, 8, func(t *testing.T, seed uint64) {
+		g := newTestGroup(t, seed, 4+int(seed%4), nil)
+		agent, oldLeader := g.startAgent(), g.waitForLeader()
+		g.subscribe(agent)
+		defer g.startLoad(20 * time.Millisecond)()
+		g.world.RunFor(6*time.Second + time.Duration(seed)*37*time.Millisecond)
+		hasNewLeader := false
+		agent.WatchLeader(func() { hasNewLeader = true })
+		g.world.Pause(oldLeader.name)
+		g.waitForSuccessor(oldLeader, 2*time.Second)
+		g.waitUntil("new leader that the agent knows", 5*time.Millisecond, func() bool { return hasNewLeader })
+	})
+}
+
 func TestOnlyASteadyLogShortensTheElectionTimeout(t *testing.T) {
 	runSeeds(t, 8, func(t *testing.T, seed uint64) {
 		g := newTestGroup(t, seed, 5, useLowBusyRate)

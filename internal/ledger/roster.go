@@ -5,14 +5,18 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
-// An agent notices a hung leader only after a second. A leader with a steady log therefore gives its followers the names
+// An agent notices a hung leader only after a second. A leader with a growing log therefore gives its followers the names
 // of its subscribers, to which its successor announces itself. A missing name costs that agent the second.
 
-// rosterTickCount is the number of heartbeat ticks between two rosters.
-const rosterTickCount = 5
+// The numbers of heartbeat ticks between two rosters, for a log that is nearly busy and for any other.
+const busyRosterTickCount, rosterTickCount = 5, 25
 
 func (r *Replica) shareRoster() {
-	if r.election.tickCount%rosterTickCount == 0 && r.isLogSteady() {
+	e, tickCount := &r.election, uint64(rosterTickCount)
+	if e.growth.isNearlyBusy {
+		tickCount = busyRosterTickCount
+	}
+	if e.tickCount%tickCount == 0 && len(r.subscribers) > 0 && r.env.Elapsed()-e.growth.lastAt < rateWindow {
 		r.sendRoster(r.peers...)
 	}
 }
