@@ -182,7 +182,9 @@ type computingEnvironment struct {
 	computeTime time.Duration
 }
 
-func (e *computingEnvironment) Elapsed() time.Duration { return e.Environment.Elapsed() + e.computeTime }
+func (e *computingEnvironment) Elapsed() time.Duration {
+	return e.Environment.Elapsed() + e.computeTime
+}
 
 func TestBacklogOfSlowBlocksIsAppliedInBoundedEvents(t *testing.T) {
 	t.Parallel()
