@@ -44,3 +44,16 @@ member does that in one term per 30 s. Without that limit, `TestLedgerWhoseMembe
 
 The rate was first the mean since the last gap. In `test/overload`, one burst of large transactions then gave a follower the short timeout, at a time of the run at which followers
 saw the leader pause for up to 417 ms. Now every window of 2 s needs the rate. `TestBurstDoesNotMakeASlowlyGrowingLogSteady` fails with the mean.
+
+## Any finality delay
+
+The third seed's ledger had entries of 1 s, so it lost that much with its leader, and its log was never steady. From half of the busy rate on, entries now end after 310 ms less one tick.
+Such an entry still has over 100 KB. A ledger with a finality delay of 2 or 5 s is replaced within 570 ms in virtual time. Every leader with work also shares its roster, because agents needed longer than the election.
+
+Before the roster's change, that seed still had 1,087 ms for a pause and 1,420 ms for a partition, at a load average of 40 to 60. In a traced run the long timeout applied: the load reaches the busy rate only after the
+finality delays, so the fault came about when its 10 s were complete. Heartbeats every 100 ms would allow a timeout of 400 ms. That was rejected by reading, because a ledger that appends at every tick would tolerate 100 ms less of a stall.
+
+## The leader's pauses under overload
+
+A trace of `test/overload` found single events that applied three to six late blocks, for up to 387 ms, while the process's other goroutines ran. Frames leave at the end of an event, and the last heartbeat can be
+160 ms older, so followers saw gaps of 544 ms. An event now stops applying after 40 ms. One block took up to 195 ms at a load average of 100.

@@ -10,6 +10,9 @@
 
 **Rejected by reading.** Asking for votes only after the own one is written adds an fsync to every election. The stalled candidate would also be in a later term than its peers.
 
-**Tests.** `TestLeaderWithAnUnwrittenVoteHandsOverEarly` failed in all 12 seeds. `TestKnownIssueFollowerWithAStalledDiskWinsTheElection` is still expected to fail.
+**Tests.** `TestLeaderWithAnUnwrittenVoteHandsOverEarly` failed in all 12 seeds.
 
 **Cost.** One more election if the winner's write of its vote takes over 0.4 s while a majority without it is faster.
+
+**Fix.** A follower's first campaign waits for a write to its log, for at most 175 ms, so a member with a working disk campaigns first. That adds one fsync to a failover. The early handover remains for a disk that
+stalls after that write. `TestFollowerWithAStalledDiskLosesTheElection` failed in all 12 seeds without it, and replaces the expected failure.

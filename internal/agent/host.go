@@ -26,7 +26,7 @@ const (
 	FrameSignReply
 	// FrameYield tells a standby relayer that the primary serves a link again.
 	FrameYield
-	// FrameLoadQuery asks a standby relayer for a FrameLoadReport.
+	// FrameLoadQuery asks a standby for a FrameLoadReport.
 	FrameLoadQuery
 	FrameLoadReport
 )
@@ -74,6 +74,7 @@ type Host struct {
 	registryWatchers []func()
 	certificates     memo[ir.Checkpoint, ir.Quorum]
 	collector        collector
+	delegations      map[DelegationKey]*Delegation
 }
 
 // NewHost returns a Host without a role.
@@ -83,12 +84,14 @@ func NewHost(env actor.Environment, config Config) *Host {
 	}
 	host := &Host{
 		Env: env, config: config, ledgersByID: map[ir.LedgerID]*Ledger{}, ledgersByReplica: map[string]*Ledger{},
-		handlers: map[FrameKind]func(string, *wire.Reader){},
+		handlers: map[FrameKind]func(string, *wire.Reader){}, delegations: map[DelegationKey]*Delegation{},
 	}
 	host.repeatOrigin = time.Duration(env.Random().Int64())
 	host.collector = collector{host: host, groups: map[string]*signerGroup{}, collections: map[uint64]*collection{}}
 	host.certificates.isValid, host.collector.quorums.isValid = host.isCertificateValid, host.isQuorumValid
 	host.Handle(FrameSignReply, host.collector.handleReply)
+	host.Handle(FrameLoadQuery, host.handleLoadQuery)
+	host.Handle(FrameLoadReport, host.handleLoadReport)
 	return host
 }
 

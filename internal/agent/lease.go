@@ -27,6 +27,7 @@ func (q confirmingQuerier) Query(request []byte, done func(response []byte, err 
 	l.connection.Query(request, func(response []byte, err *ir.Error) {
 		if err == nil && started.elapsed >= l.confirmed.elapsed {
 			l.confirmed = started
+			l.roundTrip.AddSample(l.host.Env.Elapsed()-started.elapsed, l.host.Env.Elapsed())
 		}
 		done(response, err)
 	})

@@ -3,6 +3,7 @@ package agent
 import (
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/balance"
 	"github.com/fallowmere/hopgate/internal/ledger/ledgerclient"
 	"github.com/fallowmere/hopgate/internal/linkquery"
 	"github.com/fallowmere/hopgate/internal/statemachine"
@@ -22,6 +23,7 @@ type Ledger struct {
 	host       *Host
 	connection *ledgerclient.Client
 	confirmed  confirmation
+	roundTrip  balance.RoundTrip
 	isFetching bool
 	// isInUse is set once the ledger is in Host.ledgers. Until then it is only a fallback source of revisions.
 	isInUse bool

@@ -1,6 +1,7 @@
 package agents_test
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -16,8 +17,12 @@ var lightLoad = actor.Load{Cores: 2, Utilization: 0.3, OwnCores: 0.1}
 
 // separateRelayers gives each of the source's relayers its own host with lightLoad.
 func (f *fixture) separateRelayers() (primary, standby string) {
+	return f.separateAgents(f.profile.GetRelayers())
+}
+
+func (f *fixture) separateAgents(names []string) (primary, standby string) {
 	var processes []registry.Process
-	for _, name := range f.profile.GetRelayers() {
+	for _, name := range names {
 		process := *f.current.GetProcess(name)
 		process.Host = name
 		processes = append(processes, process)
@@ -63,6 +68,27 @@ func TestStandbyDeliversWhileThePrimarysNetworkIsSlow(t *testing.T) {
 		f.waitForExecution(time.Second)
 		f.waitForRelease()
 	})
+}
+
+func TestStandbyClaimsWhileThePrimaryProposersNetworkIsSlow(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, "optimistic", ir.Second)
+	primary, standby := f.separateAgents(f.profile.KeySets[optimistic.RoleProposer].Members)
+	checkOnlyProposer := func(expected, other string) {
+		t.Helper()
+		clear(f.submissions)
+		if f.send(2 * time.Second); f.submissions[expected] == 0 || f.submissions[other] > 0 {
+			t.Fatalf("the agents submitted %v, expected claims only of %s", f.submissions, expected)
+		}
+	}
+	f.delayFramesOf(primary, 100*time.Millisecond)
+	f.send(10 * time.Second)
+	checkOnlyProposer(standby, primary)
+	f.delayFramesOf(primary, 0)
+	f.World.RunFor(30 * time.Second)
+	f.send(6 * time.Second)
+	checkOnlyProposer(primary, standby)
+	f.waitForExecution(time.Second)
 }
 
 func TestDelegationEndsWhenEitherRelayerFails(t *testing.T) {
@@ -120,5 +146,22 @@ func TestStarvedStandbyWaitsLongerForALatePrimary(t *testing.T) {
 			t.Errorf("with isStarved %t, the standby submitted %d claims", isStarved, submissionCount)
 		}
 		f.waitForExecution(4 * time.Second)
+	}
+}
+
+func TestEveryOutboxDrainsAfterRandomFaultsDuringADelegation(t *testing.T) {
+	for seed := range uint64(3) {
+		f := newFixture(t, "optimistic", ir.Second)
+		for _, pair := range [][]string{f.profile.GetRelayers(), f.profile.KeySets[optimistic.RoleProposer].Members} {
+			primary, _ := f.separateAgents(pair)
+			f.delayFramesOf(primary, 100*time.Millisecond)
+		}
+		f.send(4 * time.Second)
+		f.injectRandomFaults(rand.New(rand.NewPCG(seed, 0)), 10*time.Second)
+		f.send(10 * time.Second)
+		f.World.RunFor(6 * time.Second)
+		f.savedCount = f.getOverview(source).Totals.Saved
+		f.waitForExecution(3 * time.Second)
+		f.waitForRelease()
 	}
 }

@@ -33,8 +33,6 @@ func Install(host *agent.Host, sources map[string]agent.Source) {
 	host.WatchRegistry(installed.applyRegistry)
 	host.ListLinkFailures = installed.listFailures
 	host.Handle(agent.FrameYield, installed.handleYield)
-	host.Handle(agent.FrameLoadQuery, installed.handleLoadQuery)
-	host.Handle(agent.FrameLoadReport, installed.handleLoadReport)
 }
 
 func (r *relayer) applyRegistry() {

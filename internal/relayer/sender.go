@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/agent"
-	"github.com/fallowmere/hopgate/internal/balance"
 	"github.com/fallowmere/hopgate/internal/linkquery"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -43,7 +42,8 @@ type sender struct {
 
 	witnessFeed *witnessFeed
 	restoreFeed restoreFeed
-	delegation  delegation
+	// delegations is by shard, and nil where the relayer is in no pair.
+	delegations [registry.MaxRelayerShards]*agent.Delegation
 }
 
 func newSender(r *relayer, id ir.LedgerID) *sender {
@@ -71,6 +71,13 @@ func (s *sender) applyRecord(record *registry.Ledger) {
 	name := s.relayer.host.Env.Name()
 	s.record = record
 	s.rank, s.shard = slices.Index(record.Relayers, name), slices.Index(record.GetPrimaryRelayers(), name)
+	clear(s.delegations[:])
+	for shard := range record.GetPrimaryRelayers() {
+		if pair := record.GetShardRelayers(shard); len(pair) == 2 && slices.Contains(pair, name) {
+			key := agent.DelegationKey{Ledger: record.ID, Primary: pair[0], Standby: pair[1]}
+			s.delegations[shard] = s.relayer.host.GetDelegation(key, s.updateRanks)
+		}
+	}
 	for _, served := range s.links {
 		served.profile = s.relayer.host.Registry().GetProfile(served.id)
 		if !served.isServed() {
@@ -78,6 +85,11 @@ func (s *sender) applyRecord(record *registry.Ledger) {
 		}
 	}
 	s.updateRanks()
+}
+
+// getRank returns 0 if the relayer delivers the links of shard, 1 if it watches them, and otherwise -1.
+func (s *sender) getRank(shard int) int {
+	return s.delegations[shard].GetRank(slices.Index(s.record.GetShardRelayers(shard), s.relayer.host.Env.Name()))
 }
 
 // updateRanks follows a change of the registry or of the delegation.
@@ -153,7 +165,7 @@ func (s *sender) handlePublication(publication linkquery.Publication) {
 			served.isSynced = true
 		}
 		served.addPublished(batch)
-		s.delegation.idleAt = s.relayer.host.Env.Elapsed() + balance.MaxSampleAge
+		s.delegations[served.profile.GetRelayerShard()].RecordWork()
 	}
 	s.witnessFeed.addPublication(publication)
 }
@@ -164,10 +176,7 @@ func (s *sender) handleTick() {
 	}
 	// The primary polls only for a missed publication.
 	s.tickCount++
-	if s.tickCount%2 == 0 {
-		s.updateDelegation()
-	}
-	if s.shard < 0 || s.delegation.isRequested || s.tickCount%2 == 0 {
+	if s.shard < 0 || s.getRank(s.shard) > 0 || s.tickCount%2 == 0 {
 		s.listOutboxes()
 		s.restoreFeed.pollPendingSources()
 	}
@@ -181,8 +190,6 @@ func (s *sender) listOutboxes() {
 		return
 	}
 	s.isListing = true
-	env := s.relayer.host.Env
-	startedAt := env.Elapsed()
 	s.ledger.ListOutboxes(func(outboxes []linkquery.Outbox, err *ir.Error) {
 		s.isListing = false
 		if err != nil && err.Code == ir.CodeRolledBack {
@@ -194,7 +201,6 @@ func (s *sender) listOutboxes() {
 			return
 		}
 		s.hasListing = true
-		s.delegation.ledgerRoundTrip.AddSample(env.Elapsed()-startedAt, env.Elapsed())
 		isListed := make(map[ir.LinkID]bool, len(outboxes))
 		for _, outbox := range outboxes {
 			if served, _ := s.getLink(outbox.Link); served != nil {

@@ -49,6 +49,10 @@ func (p *proposer) addLink(assignment agent.Assignment) {
 		memberIndex: assignment.MemberIndex,
 		isActive:    assignment.MemberIndex == 0,
 	}
+	if members := assignment.Profile.KeySets[optimistic.RoleProposer].Members; len(members) > 1 && link.memberIndex <= 1 {
+		// The next audit notices an exchange, and the previous proposer claims until it sees a claim of the other.
+		link.delegation = p.host.GetDelegation(agent.DelegationKey{Ledger: link.sender.ID, Primary: members[0], Standby: members[1]}, nil)
+	}
 	if sender := link.sender; !slices.ContainsFunc(p.links, func(other *proposerLink) bool { return other.sender == sender }) {
 		poll := func() { p.pollOutboxes(sender) }
 		sender.WatchLeader(poll)
@@ -92,6 +96,7 @@ func (p *proposer) handlePublication(publication linkquery.Publication) {
 	for _, batch := range publication.Batches {
 		if link := p.linksByID[batch.Link]; link != nil && link.sender.ID == publication.Checkpoint.Ledger {
 			link.addPublished(batch.Sequence, publication.Checkpoint)
+			link.delegation.RecordWork()
 			isNeeded = isNeeded || link.isActive
 		}
 	}

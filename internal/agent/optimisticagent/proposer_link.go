@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/agent"
 	"github.com/fallowmere/hopgate/internal/linkquery"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol/optimistic"
@@ -47,6 +48,8 @@ type proposerLink struct {
 	proposer    *proposer
 	memberIndex int
 	isActive    bool
+	// delegation is nil unless the proposer is one of the first two of several.
+	delegation *agent.Delegation
 	// proposers is the receiver's last answer, or nil.
 	proposers []optimistic.Proposer
 
@@ -246,7 +249,7 @@ func (l *proposerLink) auditClaims() {
 				audited.isDue = audited.isDue || !wasDue[index]
 				continue
 			}
-			if status.State.IsValid() && status.Proposer < l.memberIndex {
+			if status.State.IsValid() && l.isPrecededBy(status.Proposer) {
 				l.setActive(false)
 			}
 			l.candidates[index] = nil
@@ -260,10 +263,14 @@ func (l *proposerLink) auditClaims() {
 	})
 }
 
+func (l *proposerLink) isPrecededBy(memberIndex int) bool {
+	return l.delegation.GetRank(memberIndex) < l.delegation.GetRank(l.memberIndex)
+}
+
 // getRank returns the number of proposers before this one that are not removed.
 func (l *proposerLink) getRank() (rank int) {
-	for _, other := range l.proposers[:l.memberIndex] {
-		if !other.IsRemoved {
+	for index, other := range l.proposers {
+		if !other.IsRemoved && l.isPrecededBy(index) {
 			rank++
 		}
 	}

@@ -1,0 +1,64 @@
+# Roles leave busy and slow machines
+
+## Problem
+
+On two-core machines the busiest one sets the tail, and stolen time differed by machine from 0 to 56%. Nothing moved a leader, a signer or a relayer off a machine that was slow and not dead.
+[An earlier design](load-balancing.md) was not merged, because it changed the header of every frame.
+
+## Leaders
+
+The leader asks its followers for a report once a second, in frames of their own, and `internal/balance` decides. The run-queue ratio and the event loop say whether the leader suffers. They depend on
+the role, so the machine's utilization says where it would be better.
+
+The model has 60 roles, two of them five times as large, noisy reports that are a second old, and 10 seeds. These rows are for 16 × 2 cores at a mean of 0.75, where the busiest machine starts at 1.35.
+Each removes one part from the first version.
+
+| Rule | Busiest after 60 s | Moves in 60 s | In the next 300 s | Peak of a machine that becomes idle and that all roles can use |
+|---|---|---|---|---|
+| First version | 0.82 | 44 | 0.9 | 0.82 |
+| No random wait | 0.81 | 95 | 2.5 | 1.91 |
+| No margin | 0.78 | 75 | 31 | 0.92 |
+| The role's own CPU not counted | 0.82 | 54 | 9.7 | 0.91 |
+| No moving average | 0.80 | 48 | 4.0 | 0.87 |
+
+On 32 × 2 the busiest went from 0.82 to 0.60 (mean 0.5), and on 64 × 1 from 0.96 to 0.74, which is one hub's leader.
+
+### What was wrong, or gained nothing
+
+- **One wait for a busy and for a saturated machine.** On 16 real machines, six leaders left one machine within a second: all had waited long enough for the shorter threshold when it saturated.
+  With a wait for each cause, at most 25 instead of 69 of 100 modelled roles move in one second, and fluctuating load causes 32 moves in two minutes instead of 53.
+- **A leader alone on one core.** A tunnel's and the kernel's work for it look like another process's, so every follower's machine would seem better. A holder with over 60% of its machine's use now needs a larger machine. This was found by reading.
+- **A margin that shrinks with the idle CPU** was meant for a hub's leader that stayed at 0.88 beside machines at 0.62. It left that leader's modelled machine at 0.80, with 52 moves instead of 32. The role costs 0.2 of such a machine.
+- **Reserving 0.15 of the hub leader's machine** in the other roles' reports gave 0.794 instead of 0.801. The rest of that machine is followers, which only [placement](placement-by-cost.md) can move.
+- **One host.** A leader can be the only saturated process there, but its load would follow it. Such a ledger sends no query, so a test on a loaded machine keeps its leader.
+
+## The handover
+
+The successor first connects to the other members and to the agents. At the next tick the leader flushes its blocks, holds new transactions, waits for the commit, and asks the successor to campaign.
+Asking at once, as a stalled leader does, leaves the flushed transactions with an unknown result. Without the hold, one more entry makes the voters refuse the successor. Refusing instead of holding makes relayers back off.
+The same queue holds writes while a new leader reads its pending blocks. In virtual time, an agent knows the successor within 15 ms of the flush.
+
+## Signers and agents
+
+Timeouts of 20 and 50 ms already replaced a signer or an attestor behind a slow link or disk. One on a busy machine is often last, but seldom that late. A leader therefore replaces signers by their reports,
+and a relayer replaces the attestor with the highest mean lag behind the middle reply. Both have only tests in virtual time.
+
+A primary relayer or proposer with 100 ms of delay never stalls a link, so its standby never took over. The two now exchange their ranks while the primary asks for it. A long round trip to the ledger counts only with a long one
+between the two, because the leader's own queue would otherwise move relayers during an overload.
+
+A collapse on 16 machines had 2,043 takeovers of claims and 630 of links. A standby that is starved itself now waits up to four times as long. A later run on those machines had 39 and none, but it had other changes too and did not collapse.
+
+## Measurements
+
+Ten ledgers on eight hosts of two cores under `taskset`, 3,000 messages/s, on one machine that other work loaded. Single runs with clean audits. The p99 is of the sends from 15 s after the fault; it was 157 to 220 ms without one.
+Delays were injected into received frames, without loss.
+
+| Fault on one host | Roles left after | p99, ms |
+|---|---|---|
+| 100 ms of delay, the hub's leader | 5 to 6 s | 158 |
+| Six busy loops, the hub's leader | 9 s | 157. No second around the handover exceeded 160 |
+| Disks at 100 KB/s per replica, the hub's leader | 3 s (by the older rule for a stalled write), and 7 s for another leader | 220, after seconds of up to 3,260 |
+| 100 ms of delay, the hub's relayer | 5 to 7 s | 210; 411 without the delegation |
+| 100 ms of delay, a primary proposer | 6 to 7 s | 195 with a window and 187 without; 244 and 151 without the delegation |
+
+On 16 × 2 real cores with 200 ms ticks, p99 went from 1,083 to 938 ms with the leaders' balancing and faster signature checks together.
