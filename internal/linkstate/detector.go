@@ -36,6 +36,8 @@ type queueSample struct {
 	position uint64
 	// delay is how long the head could have been taken. It is 0 if the queue is empty.
 	delay ir.Duration
+	// count is the number of batches in the queue, or 0 if that is unknown.
+	count uint64
 }
 
 // The queues of a link: the batches that can be delivered, and those that lack a claim.
@@ -48,6 +50,22 @@ const (
 type sample [queueCount]queueSample
 
 func (s sample) getDelay() ir.Duration { return max(s[deliveryQueue].delay, s[claimQueue].delay) }
+
+// estimateWait returns how long a new batch waits if the queues keep the speed that they have had since previous. A queue
+// without progress gets fallback. Sources withhold their messages during a stop, so its oldest batch is far later than that.
+func (s sample) estimateWait(previous sample, fallback ir.Duration) (wait ir.Duration) {
+	for index, queue := range s {
+		switch advance := queue.position - min(previous[index].position, queue.position); {
+		case queue.count == 0 || queue.delay < maxNormalDelay:
+			wait = max(wait, queue.delay)
+		case advance == 0:
+			wait = max(wait, min(fallback, queue.delay))
+		default:
+			wait = max(wait, min(ir.Duration(queue.count*uint64(tickInterval.Milliseconds())/advance), queue.delay))
+		}
+	}
+	return wait
+}
 
 // detector decides the fault of one outbound link. The zero value is that of a link that works.
 type detector struct {
@@ -92,6 +110,7 @@ func (d *detector) recordSample(current sample) {
 		}
 		isBlocked, isStalled = isBlocked || *count > 0, isStalled || *count >= maxBlockedCount
 	}
+	previous, reportedDelay := d.last, d.delay
 	d.last = current
 	d.recordDelay(current.getDelay())
 	switch {
@@ -105,7 +124,7 @@ func (d *detector) recordSample(current sample) {
 	case d.normalTickCount >= d.holdTickCount:
 		d.fault, d.relapseTicksLeft = 0, relapseTickCount
 	default:
-		d.fault = ir.LinkSlow
+		d.fault, d.delay = ir.LinkSlow, min(d.delay, current.estimateWait(previous, reportedDelay))
 	}
 }
 

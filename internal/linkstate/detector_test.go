@@ -62,6 +62,16 @@ func TestHeartbeatWithoutProgressDoesNotEndAnOutage(t *testing.T) {
 	}
 }
 
+func TestLinkThatCatchesUpReportsTheWaitOfANewBatch(t *testing.T) {
+	var d detector
+	d.recordSample(sample{deliveryQueue: {position: 10, delay: ir.Minute, count: 100}})
+	d.recordSilence()
+	d.recordSample(sample{deliveryQueue: {position: 30, delay: 10 * ir.Minute, count: 80}})
+	if d.fault != ir.LinkSlow || d.delay != 2*ir.Second {
+		t.Fatalf("the link is %s with a delay of %d ms, expected slow with 2000", d.fault, d.delay)
+	}
+}
+
 func TestLinkThatAdvancesInBurstsStopsOnce(t *testing.T) {
 	var d detector
 	feedBlocked := func(tickCount int) {

@@ -2,6 +2,7 @@ package linkstate
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/fallowmere/hopgate/ir"
@@ -156,6 +157,9 @@ func (s *session) measureLink(progress linkProgress) sample {
 		head := queueSample{position: sequence}
 		if batchTime := s.gateway.GetNextBatchTime(progress.link, sequence); batchTime != 0 {
 			head.delay = max(s.now.Sub(batchTime)-profile.From.FinalityDelay, 1)
+		}
+		if head.delay >= maxNormalDelay {
+			head.count = s.gateway.FindLastBatch(progress.link, math.MaxUint64) - sequence
 		}
 		return head
 	}

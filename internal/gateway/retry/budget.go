@@ -18,27 +18,43 @@ const (
 	bytesPerToken = 2048
 	// A resend that settles its message earns resendGain times its cost (journal/overload.md).
 	resendGain, maxBalance = 3, 32000
-	// networkInitialRate is the tokens per second with which the paces of all ledgers start together. All sources of a dead
-	// hub resend at the same time.
-	networkInitialRate, minPacedRate, maxPacedRate = 12000, 32, 1 << 20
+	// All sources of a dead hub resend at the same time, so they divide these rates, in tokens per second. networkBaseRate
+	// applies whatever the load, so that no queue and no report of one stops the resends.
+	networkBaseRate, networkInitialRate = 3000, 12000
+	maxBaseRate, baseBurstSeconds       = 250, 4
+	minPacedRate, maxPacedRate          = 32, 1 << 20
+	// sendRateInterval is the time over which a source measures its sends.
+	sendRateInterval = 8 * ir.Second
 	// paceLifetime is how long a pace without resends keeps its rate.
 	paceLifetime = 5 * ir.Second
 )
 
-// baseRate is the tokens that a ledger may spend whatever the load, so that no queue and no report of one stops its resends.
-var baseRate = quota.RateLimit{PerSecond: 250, Burst: 1000}
-
 // resendBudget is the tokens for resends.
 type resendBudget struct {
-	// Base divides baseRate.
+	// Base divides the result of getBaseRate.
 	Base quota.SharedRate `json:",omitzero"`
 	// Paces has the links that resends have needed within paceLifetime. PacedAt is when one last paid for a resend.
 	Paces   map[ir.LinkID]*linkPace `json:",omitempty"`
 	PacedAt ir.Time                 `json:",omitempty"`
+	Sends   sendMeter               `json:",omitzero"`
 	// Credits has the tokens that new ordered messages have brought, which need no pace.
 	Credits balances `json:",omitempty"`
 	// Earnings bounds the paced resends over a path that has lost their messages, and may lose them again.
 	Earnings balances `json:",omitempty"`
+}
+
+// sendMeter measures the cost of a source's new messages.
+type sendMeter struct {
+	// Cost is that of the messages since StartedAt, and PerSecond that of the interval before.
+	StartedAt       ir.Time
+	Cost, PerSecond int64
+}
+
+func (m *sendMeter) addCost(cost int64, now ir.Time) {
+	if elapsed := now.Sub(m.StartedAt); elapsed >= sendRateInterval {
+		*m = sendMeter{StartedAt: now, PerSecond: m.Cost * int64(ir.Second) / int64(elapsed)}
+	}
+	m.Cost += cost
 }
 
 // balances has tokens by owner, while that owner's messages wait for a resend.
@@ -51,7 +67,7 @@ func (b *balances) addTokens(owner string, count int64) {
 	(*b)[owner] = min(max((*b)[owner]+count, 0), maxBalance)
 }
 
-// linkPace is the rate of a ledger's resends over one link, beyond baseRate.
+// linkPace is the rate of a ledger's resends over one link, beyond the base rate.
 type linkPace struct {
 	Rate pacing.Rate
 	// Tokens divides Limit, which was computed in the block at Height.
@@ -64,9 +80,25 @@ type linkPace struct {
 
 func getResendCost(m *backlog.Message) int64 { return 1 + int64(len(m.Payload)/bytesPerToken) }
 
-// estimateResendTime returns how long count resends like that of message take at baseRate.
+func (s *Scheduler) getLedgerCount() int64 { return int64(len(s.block.Registry.Records().Ledgers)) }
+
+func (s *Scheduler) getBaseRate() quota.RateLimit {
+	rate := min(max(networkBaseRate/s.getLedgerCount(), minPacedRate), maxBaseRate)
+	return quota.RateLimit{PerSecond: rate, Burst: baseBurstSeconds * rate}
+}
+
+// getInitialRate returns the rate with which a pace starts at load. A source with more traffic has more of the backlog.
+func (s *Scheduler) getInitialRate(load ir.Load) int64 {
+	rate := max(networkInitialRate/s.getLedgerCount(), s.state.Budget.Sends.PerSecond/2)
+	if load != ir.LoadLow {
+		return rate / 2
+	}
+	return rate
+}
+
+// estimateResendTime returns how long count resends like that of message take at maxBaseRate.
 func estimateResendTime(message *backlog.Message, count uint64) ir.Duration {
-	return ir.Second * ir.Duration(int64(count)*getResendCost(message)/baseRate.PerSecond)
+	return ir.Second * ir.Duration(int64(count)*getResendCost(message)/maxBaseRate)
 }
 
 // ApplyLoadReport replaces what the source knows of the network's load.
@@ -99,7 +131,7 @@ func (s *Scheduler) openPace(path ir.Path, index int) *linkPace {
 	maxRate, finalityDelay := cmp.Or(int64(profile.Link.RateLimit), maxPacedRate), profile.To.FinalityDelay
 	minRate := min(minPacedRate, maxRate)
 	rate := pace.Rate.Adjust(load, now, pacing.Limits{
-		Initial: max(min(networkInitialRate/int64(len(s.block.Registry.Records().Ledgers)), maxRate/2), minRate),
+		Initial: max(min(s.getInitialRate(load), maxRate/2), minRate),
 		Min:     minRate, Max: maxRate,
 		// A load behind a challenge window shows too late for any feedback.
 		FeedbackDelay: pacing.GetFeedbackDelay(routing.SumFinalityDelays(s.block.Registry, ir.NewPath(path[:index+1]...))-finalityDelay,
@@ -136,7 +168,7 @@ func (s *Scheduler) hasPacedTokens(owner string, f *flight, path ir.Path) bool {
 // hasTokens reports whether owner may resend a message of f over path.
 func (s *Scheduler) hasTokens(owner string, f *flight, path ir.Path) bool {
 	budget := &s.state.Budget
-	return s.hasPacedTokens(owner, f, path) || budget.Credits[owner] > 0 || budget.Base.HasTokens(owner, s.block.Time, baseRate)
+	return s.hasPacedTokens(owner, f, path) || budget.Credits[owner] > 0 || budget.Base.HasTokens(owner, s.block.Time, s.getBaseRate())
 }
 
 // takeTokens charges owner for the resend of message, which is in f, over path.
@@ -151,8 +183,8 @@ func (s *Scheduler) takeTokens(owner string, f *flight, path ir.Path, message *b
 		if budget.PacedAt = now; needsEarnings(f, path) {
 			budget.Earnings.addTokens(owner, -cost)
 		}
-	case budget.Base.HasTokens(owner, now, baseRate):
-		budget.Base.TakeTokens(owner, cost, now, baseRate)
+	case budget.Base.HasTokens(owner, now, s.getBaseRate()):
+		budget.Base.TakeTokens(owner, cost, now, s.getBaseRate())
 	default:
 		budget.Credits.addTokens(owner, -cost)
 	}

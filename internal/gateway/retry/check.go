@@ -95,11 +95,17 @@ func (s *Scheduler) checkTimeout(stream *Stream, group *Group, f *flight) (wake 
 		return min(silentAt, lateAt)
 	}
 	group.OverdueSince, wake = cmp.Or(group.OverdueSince, now), ir.Never
-	switch {
-	case now < silentAt:
-		s.failPath(stream, record, sentAt, conditionDegraded, minHoldDown)
+	outageDelay, isAnswering := s.getOutageDelay(path, sentAt), now < silentAt
+	if isAnswering {
 		overdueEnd, wake = overdueEnd.Add(-congestionDelay), silentAt
-	case s.summarizeLinks(path).stoppedAt == 0: // A report explains the silence, and its withdrawal ends it.
+	}
+	switch explainedUntil := sentAt.Add(s.GetRoundTrip(path) + outageDelay + maxCongestionDelay); {
+	case s.summarizeLinks(path).stoppedAt != 0: // A report explains the timeout, and its withdrawal ends that.
+	case outageDelay > 0 && now < explainedUntil: // The backlog of a link that has just resumed is no fault of the path.
+		return explainedUntil
+	case isAnswering:
+		s.failPath(stream, record, sentAt, conditionDegraded, minHoldDown)
+	default:
 		s.failPath(stream, record, sentAt, conditionDown, minHoldDown)
 	}
 	if f.State == stateSent {

@@ -45,6 +45,7 @@ func (s *Scheduler) AddMessage(stream *Stream, group *Group, message *backlog.Me
 	} else if state == stateSent && s.isBehindLastingStop(stream, message.First.Path, deadline) {
 		state = stateWithheld
 	}
+	s.state.Budget.Sends.addCost(getResendCost(message), now)
 	group.Unsettled.Add(message.Sequence)
 	group.Expiry.add(s.block.ScheduleAt(deadline+1), deadline.Sub(now))
 	flightCount := len(group.Flights)
