@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"crypto/rand"
 	"fmt"
 	"math"
@@ -77,6 +78,25 @@ func (r *run) findDetourFloor(p path, hub string) time.Duration {
 	return 365 * 24 * time.Hour
 }
 
+// listFirstFailures returns the failed messages without those that follow another on an ordered channel, and the count of
+// those. They fail with their predecessor, whatever their own timeout and path.
+func listFirstFailures(failed messages) (first []bench.Message, successorCount float64) {
+	for m := range failed {
+		first = append(first, *m)
+	}
+	slices.SortStableFunc(first, func(a, b bench.Message) int { return cmp.Compare(a.ScheduledAt, b.ScheduledAt) })
+	isClosed := map[channelKey]bool{}
+	first = slices.DeleteFunc(first, func(m bench.Message) bool {
+		key := getChannelKey(&m)
+		isSuccessor := isClosed[key]
+		if isClosed[key] = m.ChannelNumber != 0; isSuccessor {
+			successorCount++
+		}
+		return isSuccessor
+	})
+	return first, successorCount
+}
+
 // runDeadlineOutage kills hub under mixed timeouts, and counts the failures that an attempt could have avoided: one
 // without hub from the start of the outage on, or any from its end on. It returns that start.
 func (r *run) runDeadlineOutage(hub string, flows []flowmix.Flow) time.Duration {
@@ -84,7 +104,8 @@ func (r *run) runDeadlineOutage(hub string, flows []flowmix.Flow) time.Duration 
 	start, end := r.runOutageUnder(r.newLedgerOutage(hub, killProcesses), traffic{loads: loads, allowsExpiry: true})
 	var avoidableCount, unavoidableCount float64
 	var example string
-	for m := range r.messages.SelectMessages(func(m *bench.Message) bool { return m.Fate == bench.FateFailed }) {
+	failed, successorCount := listFirstFailures(r.messages.SelectMessages(func(m *bench.Message) bool { return m.Fate == bench.FateFailed }))
+	for _, m := range failed {
 		slack, floor := loads[m.LoadIndex].Slack, getFloor(m.Hops)
 		earliestEnd := min(max(m.ScheduledAt, start)+r.findDetourFloor(m.Hops, hub), max(m.ScheduledAt, end)+floor)
 		isAffected := m.Hops.HasLedger(hub) || m.TakenHops.HasLedger(hub) || m.Hops.HasLedger(hub+twinSuffix)
@@ -100,6 +121,7 @@ func (r *run) runDeadlineOutage(hub string, flows []flowmix.Flow) time.Duration 
 	r.addFigure("Expired messages that a working path could have carried", avoidableCount, atMost, 0)
 	r.figures[len(r.figures)-1].cause = example
 	r.addFigure("Other expired messages", unavoidableCount, noTarget, 0)
+	r.addFigure("Messages that failed behind one of those on its channel", successorCount, noTarget, 0)
 	return start
 }
 
