@@ -24,8 +24,27 @@ func (c *Client) locate(ctx context.Context, source *hopgatev1.SourceStatus, arr
 	if len(source.Attempts) > 0 {
 		c.walkAttempts(ctx, status, source, arrivals)
 	}
+	if source.Withheld && len(status.Hops) > 0 {
+		status.explainWithheld()
+	}
 	status.explainOverdue(source, time.Now())
 	return status
+}
+
+// explainWithheld corrects the trace of a message that waits at its source. That has followed a batch without the
+// message, and shows only a fault of the path.
+func (s *Status) explainWithheld() {
+	const cause = "the source holds it back behind a stopped link, a backlog or an earlier message of its channel"
+	if s.BlockedBy.isPathFault() {
+		s.Reason = cause + "; " + s.Reason
+	} else {
+		s.BlockedBy, s.Reason = BlockedByRetry, cause+"; `hopgate health` shows a fault of the path"
+	}
+	for index := range s.Hops {
+		hop := &s.Hops[index]
+		hop.Passed, hop.Unknown, hop.Time, hop.WindowEnd = false, false, time.Time{}, time.Time{}
+	}
+	s.At, s.Late = s.Hops[0].From, true
 }
 
 // walkAttempts is walkPath for the latest attempt of source, which must have one, or for the first if that is ahead.
@@ -117,6 +136,9 @@ func (s *Status) explainOverdue(source *hopgatev1.SourceStatus, now time.Time) {
 		// A cause on the path is more useful than the retry that follows from it.
 		if !s.BlockedBy.isPathFault() && s.BlockedBy != BlockedByChallengeWindow {
 			s.BlockedBy = BlockedByRetry
+		}
+		if source.Withheld {
+			return
 		}
 		cause = "the outcome is overdue and the source retries"
 	default:

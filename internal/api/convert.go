@@ -116,6 +116,7 @@ func (c converter) convertSourceStatus(status inspect.SourceStatus) *hopgatev1.S
 
 		NeedsResolution: status.NeedsResolution,
 		Deferred:        status.IsDeferred,
+		Withheld:        status.IsWithheld,
 		ChannelClosedBy: closedBy,
 		Caller:          status.Caller,
 	}

@@ -21,6 +21,7 @@ func TestBacklogOfAnOutageWaitsAtItsSource(t *testing.T) {
 	f.GetLedger("bypass").IsDown, f.beta.IsDown = true, true
 	f.runLoad(100*ir.Second, 1, newSend(beta))
 	expectAtMost(t, "the count of batches in outboxes", f.countOutboxBatches(), 100)
+	expectEqual(t, "the flag of a withheld message", f.getSourceStatus(f.alpha.Send(1, newSend(beta))[0]).IsWithheld, true)
 	f.beta.IsDown = false
 	urgent := f.alpha.Send(1, newTimedSend("", 10*ir.Second))[0]
 	f.Run(ir.Second)

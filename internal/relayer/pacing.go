@@ -14,9 +14,10 @@ import (
 // load of those ledgers. minSpeed is above real time, so no load and no report of one can stop a link.
 const (
 	initialSpeed, initialBusySpeed, minSpeed, maxSpeed = 2250, 1400, 1250, 1 << 26
-	// At initialSpeed a link may carry quietBytesPerSecond, however long its sender took to make them.
-	quietBytesPerSecond = 32 << 10
-	pacingBurst         = time.Second
+	// A batch counts for no more time than its bytes take at the link's usual rate, or at minBytesPerSecond. Sources withhold
+	// their messages during an outage, so most of its batches are small. The usual rate is measured over volumeInterval.
+	minBytesPerSecond, volumeInterval = 14 << 10, 4 * ir.Second
+	pacingBurst                       = time.Second
 	// A backlog has ended after backlogTimeout in which the link has not waited for its pace and has not gained time.
 	backlogTimeout = 2 * time.Second
 )
@@ -27,8 +28,24 @@ type pacer struct {
 	nextAt             time.Duration
 	lastCheckpointTime ir.Time
 	isWaiting          bool
+	volume             volumeMeter
 	// backlog is nil unless batches have had to wait for nextAt.
 	backlog *backlog
+}
+
+// volumeMeter measures the bytes per second of block time that a link's sender makes.
+type volumeMeter struct {
+	startedAt            ir.Time
+	byteCount, perSecond int
+}
+
+// addBatch counts delivery. The rate falls slowly, so the small batches of a backlog leave most of it.
+func (m *volumeMeter) addBatch(delivery *ir.Delivery) {
+	if elapsed := delivery.Checkpoint.Time.Sub(m.startedAt); elapsed >= volumeInterval {
+		m.perSecond = max(m.byteCount*int(ir.Second)/int(elapsed), m.perSecond-m.perSecond/16)
+		m.startedAt, m.byteCount = delivery.Checkpoint.Time, 0
+	}
+	m.byteCount += len(delivery.Body)
 }
 
 // backlog is the state of a link that is catching up.
@@ -46,7 +63,8 @@ type backlog struct {
 func (p *pacer) recordBatch(delivery *ir.Delivery, now time.Duration) {
 	speed := int64(initialSpeed)
 	cost := min(max(delivery.Checkpoint.Time.Sub(p.lastCheckpointTime), 0).Std(), time.Second,
-		time.Duration(len(delivery.Body))*initialSpeed*time.Millisecond/quietBytesPerSecond)
+		time.Duration(len(delivery.Body))*time.Second/time.Duration(max(p.volume.perSecond, minBytesPerSecond)))
+	p.volume.addBatch(delivery)
 	if b := p.backlog; b != nil {
 		speed = b.speed
 		b.rate.UsedCount += cost.Milliseconds()

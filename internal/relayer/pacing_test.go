@@ -3,12 +3,29 @@ package relayer
 import (
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/fallowmere/hopgate/internal/pacing"
 	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol/standard"
 )
+
+func TestSmallBatchesOfABacklogCountByTheirBytes(t *testing.T) {
+	const interval = 100
+	var p pacer
+	sendBatches := func(count, size int) time.Duration {
+		start := p.nextAt
+		for range count {
+			p.recordBatch(&ir.Delivery{Checkpoint: ir.Checkpoint{Time: p.lastCheckpointTime + interval}, Body: make([]byte, size)}, p.nextAt)
+		}
+		return p.nextAt - start
+	}
+	sendBatches(100, 100_000)
+	if usual, small := sendBatches(100, 100_000), sendBatches(100, 10_000); usual < 4*time.Second || small > usual/8 {
+		t.Errorf("10 s of usual batches take %v, and of a tenth of their size %v; expected 4.4 s and about a tenth", usual, small)
+	}
+}
 
 func TestSpeedOfABacklogFollowsTheLoadOnThePathsOfItsPackets(t *testing.T) {
 	description, err := topology.Parse([]byte(`

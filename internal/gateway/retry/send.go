@@ -10,10 +10,6 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
-// lastingStopFactor times the floor before a link is how long a stop must last before messages wait at their
-// source. That costs them a few such floors, which a shorter stop is not worth.
-const lastingStopFactor = 3
-
 // SelectFirstPath returns the path for the first attempt of a message with deadline that joins group.
 func (s *Scheduler) SelectFirstPath(group *Group, deadline ir.Time) ir.Path {
 	if deadline.Sub(s.block.Time) < group.Route.Floor { // An alternate path that is too slow cannot help.
@@ -74,14 +70,14 @@ func (s *Scheduler) isBehindLastingStop(stream *Stream, path ir.Path, deadline i
 		if !link.isStopped() {
 			continue
 		}
-		// After the stop, the message must still reach the link, and the pace must find its rate.
+		// After the stop, the message needs lead to reach the link. A stop that is shorter than that is not worth it.
 		lead := s.block.Ledger.FinalityDelay
 		if index > 0 {
 			lead = routing.GetFloor(current, ir.NewPath(path[:index]...))
 		}
 		// The report may be false until an answer to the attempts that followed it would have arrived.
 		confirmedAt := link.StoppedAt.Add(s.GetRoundTrip(path))
-		if now >= link.StoppedAt.Add(lastingStopFactor*lead) &&
+		if now >= link.StoppedAt.Add(lead) &&
 			(now >= confirmedAt || deadline >= confirmedAt.Add(routing.GetFloor(current, path)+detourLead)) {
 			return s.getCondition(stream, path) == conditionDown
 		}

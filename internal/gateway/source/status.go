@@ -44,6 +44,7 @@ func (s *Source) describeUnsettled(stream *outStream, group group, sequence uint
 	if requested := stream.LoadRequestedAttempt(sequence); requested.Time >= last.Time {
 		last = requested
 	}
+	status.IsWithheld = last.Number == 1 && group.current != nil && group.current.IsWithheld(sequence)
 	if last.Number > 1 {
 		last.Kind = stream.GetPastAttemptKind(sequence, last)
 		status.Attempts = append(status.Attempts, last)

@@ -458,7 +458,9 @@ type SourceStatus struct {
 	// The ID of an earlier message whose failure has closed the ordered channel. cancelling is then unset.
 	ChannelClosedBy string `protobuf:"bytes,15,opt,name=channel_closed_by,json=channelClosedBy,proto3" json:"channel_closed_by,omitempty"`
 	// For a message that an application sent: the client whose call caused it, and whose share it uses, if any.
-	Caller        string `protobuf:"bytes,16,opt,name=caller,proto3" json:"caller,omitempty"`
+	Caller string `protobuf:"bytes,16,opt,name=caller,proto3" json:"caller,omitempty"`
+	// Set while the message waits at its source, which has not put the first attempt on its link.
+	Withheld      bool `protobuf:"varint,17,opt,name=withheld,proto3" json:"withheld,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -603,6 +605,13 @@ func (x *SourceStatus) GetCaller() string {
 		return x.Caller
 	}
 	return ""
+}
+
+func (x *SourceStatus) GetWithheld() bool {
+	if x != nil {
+		return x.Withheld
+	}
+	return false
 }
 
 // OperationResult is the result of one operation of a transaction.
@@ -1860,7 +1869,7 @@ const file_hopgate_v1_types_proto_rawDesc = "" +
 	"\achannel\x18\x02 \x01(\tR\achannel\x12)\n" +
 	"\x10channel_sequence\x18\x03 \x01(\x04R\x0fchannelSequence\x126\n" +
 	"\bdeadline\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\x12!\n" +
-	"\fpayload_size\x18\x05 \x01(\rR\vpayloadSize\"\xdc\x04\n" +
+	"\fpayload_size\x18\x05 \x01(\rR\vpayloadSize\"\xf8\x04\n" +
 	"\fSourceStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\averdict\x18\x02 \x01(\tR\averdict\x12*\n" +
@@ -1883,7 +1892,8 @@ const file_hopgate_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"max_age_ms\x18\x0e \x01(\x04R\bmaxAgeMs\x12*\n" +
 	"\x11channel_closed_by\x18\x0f \x01(\tR\x0fchannelClosedBy\x12\x16\n" +
-	"\x06caller\x18\x10 \x01(\tR\x06caller\"\x80\x01\n" +
+	"\x06caller\x18\x10 \x01(\tR\x06caller\x12\x1a\n" +
+	"\bwithheld\x18\x11 \x01(\bR\bwithheld\"\x80\x01\n" +
 	"\x0fOperationResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.hopgate.v1.ErrorR\x05error\x12\x12\n" +
 	"\x04sent\x18\x02 \x03(\tR\x04sent\x12\x16\n" +

@@ -86,6 +86,17 @@ test("only the refusal of the attempt itself is named", async () => {
   assert.match(reason, /allows none; b refused the attempt with policy_violation: text$/);
 });
 
+test("a withheld message is not traced as dropped", async () => {
+  const { blockedBy, reason = "" } = await explainPending(
+    () => optimisticRegistry,
+    { attempts: [createAttempt(0)], withheld: true },
+    undefined,
+    () => Promise.resolve({ accepted: true }),
+  );
+  assert.equal(blockedBy, "retry");
+  assert.match(reason, /^the source holds it back [^;]*$/);
+});
+
 test("a closed channel is named with its failed message", async () => {
   const source = { attempts: [createAttempt(0)], channelClosedBy: "a/b/inbox/1" };
   const { blockedBy, reason = "" } = await explainPending(

@@ -49,6 +49,7 @@ interface RawSourceStatus {
   settleBy?: string;
   overdueAt?: string;
   deferred?: boolean;
+  withheld?: boolean;
   cancelling?: boolean;
   channelClosedBy?: string;
   noPath?: string;
