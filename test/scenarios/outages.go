@@ -58,7 +58,12 @@ func (r *run) newLinkOutage(link *registry.Profile) outage {
 // down can save nothing, so the other sources send its share.
 func (r *run) runOutage(o outage, flows []flowmix.Flow) (end time.Duration) {
 	flows = selectFlows(flows, func(p path) bool { return p.GetSource() != o.ledger })
-	_, end = r.runOutageUnder(o, traffic{loads: []bench.Load{r.newLoad(flows, r.rate)}})
+	// None of these may expire behind the backlog.
+	urgent := bench.Load{
+		Flows: flowmix.WithOrder(flows, false), Rate: r.rate / 50, Slack: 10 * time.Second,
+		Start: r.warmup + r.duration, Duration: r.recovery,
+	}
+	_, end = r.runOutageUnder(o, traffic{loads: []bench.Load{r.newLoad(flows, r.rate), urgent}})
 	return end
 }
 

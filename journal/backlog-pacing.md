@@ -1,0 +1,91 @@
+# Backlogs, resends and their pace
+
+## Problem
+
+Three misses had separate mechanisms and one cause: nothing told a sender how much more a path could take.
+
+- **Delay caused resends.** With slow disks at four times the capacity, 10 ledgers made 313,400 retries of 313,000 saved messages. On 16 machines of two cores, the reference network made 3.0 million of 3.6 million, and stayed collapsed at half the load.
+- **A relayer drained transit at a fixed 2.7 times**, and a link is FIFO. New messages with a short timeout expired behind an outage's backlog on an idle network.
+- **Resends had a fixed rate.** 300,000 held messages behind a 10-minute window took 114 s.
+
+## Where the resends came from
+
+I expected timeouts. A counter in the resend showed otherwise (`overload-disk -ledgers 10 -capacity 4000 -disk-rate 700000`, 50 s):
+
+| State of the message | Retries |
+|---|---|
+| Behind a reported stop, first resend | 127,798 |
+| Behind a reported stop, again | 154,334 |
+| Timed out | 19,683 |
+| Lost or withheld | 5,960 |
+
+An overloaded ledger admits batches in bursts. A pause of 2.5 s made its link `stalled`, and a stop ended only once the delay kept falling, which it never does in an overload. The messages moved to the
+other hub, overloaded that, and moved back. The logs of the 16 machines have 665 reports of `stalled` and 68 of `unreachable`.
+
+| Step, one run each | Retries |
+|---|---|
+| Before | 313,400 |
+| A message waits 15 s if its link has stopped before or answers late; paced resends without a load signal | 359,890 |
+| Also: any progress ends a stop, and a slow link needs 10 s for the next | 312,414 |
+| Also: load reports, late ends excuse a pause, and refusal at the source (`refusal-at-the-source.md`) | 1,044 |
+
+**The first two steps gained nothing here.** At four times the capacity the pauses exceed 15 s, and without a load report the other hub looks free. The last row does not separate the reports from the refusals.
+With it, the 16 machines made 18 retries and did not collapse. In virtual time the wait alone takes eight rounds of alternating stops down to the first two.
+
+A fault-free run had 87 retries after two reports of `slow`. By reading, those were probes, which cannot end such a report. A path that is only slow gets none now.
+
+## Passing a backlog
+
+| Option | Result |
+|---|---|
+| FIFO with a faster relayer | A 10-minute outage at a tenth of the capacity needs 67 s at best, by calculation. It is the "before" of the table below, whose relayer doubled its speed without transit |
+| Sublinks (e47890b, `sublinks.md`) | Not ported. 76 files mention them, and they change batches, both stateful protocols and the rollback evidence. The sources now rely on FIFO paths to tell a lost attempt from a late one, which sublinks would end |
+| A side queue at the link's sender, batched again later | Not built. It also ends FIFO, and a hub would seal a transit packet long after its receipt |
+| Drop the outbox with the existing skip, and resend | Not built. It drops acknowledgements too, and whatever has passed a window pays it again |
+| **Withhold the first attempt at the source** | No format changes. The backlog is a flight like any other, so it has deadline order, channel order and the choice of a path. It is written once, and is no duplicate if a detour takes it |
+
+A withheld message still needs the floor before the stopped link after the outage. It is therefore withheld only once the stop has lasted that long, which at most doubles the least delay.
+Three times that long was the first choice. A source with 12 s of finality then left 39 s of traffic in the outboxes.
+
+`experiments/outage-drain`, 10 ledgers in virtual time with unlimited CPUs, 2,000 messages/s. The busiest destination, which has 6 s of finality, is down for 90 s:
+
+(measured below)
+
+What remains in the outbox is the traffic that was inside a challenge window before the stopped link. No source can hold that back.
+
+## The pace
+
+One controller, `internal/pacing`, serves sources and relayers. Its input has three values. The test's model has a feedback delay of 1.5 s:
+
+| Bottleneck | Spare capacity used | Longest queue |
+|---|---|---|
+| CPU, 90% spare | 87% | 0.65 s |
+| CPU, 25% spare | 91% | 0.40 s |
+| A disk, 90% spare. It has no busy signal | 86% | 2.3 s, once |
+| A link of 500/s, from a start at 1,000/s | 78% | 5.3 s. A source now starts at half of a `rate_limit` |
+
+- **Delay alone comes too late.** A rate that doubles per feedback delay is twice the capacity when its queue shows. Busy CPUs therefore slow the growth, and never reduce a rate: e47890b did that, and carried half.
+- **Acknowledgements as the clock** were the former design. They take two windows, and carry no signal below 2 s.
+- **An explicit rate from each receiver** would skip the ramp. It needs a ledger's capacity, which a shared machine does not have, and the number of sources that drain.
+- The load is logged, because replicas must resend alike. Logging it only while resends wait would fail a source with 12 s of finality, whose leader sees its own state that late.
+
+300,000 held messages behind a 10-minute window, on 5 ledgers in lock step, arrive within one floor and 13.0 s instead of 114 s. The rate ends at 76,000/s there, because nothing reports a load.
+
+## What failed first
+
+- **A pace without evidence fed a hub that passes only probes**: 12,002 attempts instead of at most 4,750. Over a path that has lost the message, the pace now also needs settled resends.
+- **An ordered channel never recovered from a full `early_bytes`.** The batch that filled a gap also had the successors of the stored messages. Those were examined only at the end of the block, so the successors were dropped
+  and opened the next gap. Larger batches made that certain. An arrival now executes the ready messages first.
+- **Every outage ended in slow growth.** The queue of the outbox's own backlog counted against the pace. A pace now starts once its link has none.
+- **The base rate alone was an overload**: 250/s on each of 60 ledgers is half the peak. It is now 3,000/s for the network.
+- **A link that resumed reported the outage's length as its delay**, and new messages took detours of 17 s to avoid a wait of 2 s. It reports the wait of a new batch now.
+- **Timeouts that a stop explained degraded their path** for 4 s after it.
+- **The relayer paced by the sender's block time.** The small batches of an outage then took as long as full ones: 97 messages with 10 s to spare expired in `deadlines-long-outage`. They count by their bytes now.
+- **`status` said that the source had dropped a withheld message.**
+- **An idle source made one block per finality delay**, by reading, so its resends would have been bursts. Paced resends ask for continuous blocks.
+- In the reference network with a lossy hub, I suspected the scheduler of seconds per block. In virtual time at 1,500 messages/s it takes about 1 ms per replica and second.
+
+## Open
+
+- After a 30 s outage on an idle network, the ramp and the floors take most of the time, so the drain misses 80% of the spare capacity. It reaches that only for a long backlog.
+- Ledgers behind a challenge window get a resent backlog at the rate that the ledgers before it allowed. New messages on that link wait if they cannot take it.
