@@ -38,5 +38,8 @@ It overstates four-hop evidence: the real network had 929 B where it has 1,014.
 
 At 14 µs per signature, both save 0.43 cores at 70 ms and 0.66 at 45 ms, which is 14 and 22 µs per message. Those are calculated. A hub's replica checks 43% fewer signatures at 70 ms.
 
+On a real network of 14 ledgers at 3,000 messages/s for 45 s, ad953b00 and e0aa307c ran side by side, once. CPU under load fell from 673 to 652 µs per message. Evidence at four hops grew by 2%,
+because its checkpoints have few batches to weigh.
+
 A prototype also split the tree of a batch's packets where their paths part. That took another 2% off the deliveries, or 3% with weights, and was not kept: receivers
 compute that tree too, and an upstream ledger could then choose its depth.

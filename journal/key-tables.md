@@ -48,4 +48,10 @@ A second size gains nothing. With warm caches, a certificate of four signatures 
 The first version took 17.3 µs instead of 14.1. It copied each addend in the loop that computes its index, where few cache misses overlap: 3.9 µs per signature.
 A loop that only touches the addends, and an addition in place, removed the difference.
 
+Later, on one CPU with other load, the mean was 20.8 µs. Transposing a scalar's bits by multiplications instead of a loop per bit gave 20.5, and a table from the 4th to 19th use
+instead of the 8th to 39th gave 19.7. An addition without a branch on the sign gained 0.1 and was not kept. Cache misses are still a fifth of the time.
+
+On a real network of 14 ledgers at 3,000 messages/s for 45 s, f7becf8b and 2240fc34 ran side by side, once. CPU under load fell from 668 to 615 µs per message, that of attestors
+from 57 to 43, and the median RSS grew from 47 to 50 MiB. `BenchmarkReplay` has only 3 s of load, so it mostly measures the building of the tables.
+
 The batch equation stays for keys without a table: in a command that checks one proof, and beyond 256 busy keys.

@@ -10,7 +10,7 @@ import (
 const (
 	// A key gets a table at its minTableUseCount-th check, or up to tableUseCountSpread later, so that a process does
 	// not build all of its tables at once. Building one costs what it saves in about 25 checks.
-	minTableUseCount, tableUseCountSpread = 8, 32
+	minTableUseCount, tableUseCountSpread = 4, 16
 	// maxTableCount bounds the tables to 12 MiB. A replica of the reference network uses up to 164 keys.
 	maxTableCount = 256
 	// sweepInterval is the least number of checks between two searches for unused tables.

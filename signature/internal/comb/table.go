@@ -86,16 +86,17 @@ func (t *Table) appendColumns(columns []column, scalar []byte, isNegative bool) 
 	// Term i is positive if bit i+1 of odd is set, and the highest term is always positive.
 	termCount := t.toothCount * t.columnCount
 	odd[termCount/64] |= 1 << (termCount % 64)
-	var signs [maxColumnCount]uint16
-	for tooth := range t.toothCount {
-		start := uint(tooth*t.columnCount + 1)
-		row := (odd[start/64]>>(start%64) | odd[start/64+1]<<(64-start%64)) & (1<<t.columnCount - 1)
-		for ; row != 0; row &= row - 1 {
-			signs[bits.TrailingZeros64(row)] |= 1 << tooth
+	var signs [maxColumnCount / 4]uint64 // 16 bits per column
+	for tooth := range uint(t.toothCount) {
+		start := tooth*uint(t.columnCount) + 1
+		row := odd[start/64]>>(start%64) | odd[start/64+1]<<(64-start%64)
+		for index := range signs {
+			signs[index] |= spreadBits(row>>(4*index)) << (tooth % 16)
 		}
 	}
 	blockSize := 1 << (t.toothCount - 1)
-	for index, columnSigns := range signs[:t.columnCount] {
+	for index := range t.columnCount {
+		columnSigns := uint16(signs[index/4] >> (16 * (index % 4)))
 		lastSign := int(columnSigns) >> (t.toothCount - 1)
 		sumIndex := (int(columnSigns) ^ (lastSign - 1)) & (blockSize - 1) // A negative last term inverts all signs.
 		columns = append(columns, column{
@@ -103,4 +104,9 @@ func (t *Table) appendColumns(columns []column, scalar []byte, isNegative bool) 
 		})
 	}
 	return columns
+}
+
+// spreadBits moves bit i of the lowest four to bit 16i.
+func spreadBits(value uint64) uint64 {
+	return (value & 0xf) * (1 | 1<<15 | 1<<30 | 1<<45) & (1 | 1<<16 | 1<<32 | 1<<48)
 }
