@@ -30,7 +30,7 @@ Gains are in percent of all CPU after the two changes. Each is calculated from t
 | Attestors sign one root per round for all their ledgers | Agents verify 1.5 certificates per call, because messages in transit close blocks between ticks. Attestors' signing is 0.7% of the CPU | 0.2 in signing, and at most 1.3 in checks if every receiver saw all ledgers of a round. Each record grows by a level | Too small |
 | The same with linked rounds, so that one anchor covers a committee's ledgers | 24,400 anchors/s in 23,800 series | About 1.2, before the longer paths | Too small, and attestors would need state |
 | Hubs forward groups of packets with one source checkpoint and path | A group has 2.1 packets in transit and 2.3 at the destination. Opening and sealing batches is 15.6% of the CPU | About 3.5 at 70 ms, and less with shorter ticks | A second form of leaves, receipts and proofs in both verifiers, for as long as old proofs count. Forwarding events and shares stay per packet |
-| The batch descriptor hashes the payloads' hashes, not their bytes | A typical body takes 3.0 µs instead of 4.6. Descriptors are 2.7% of the CPU | 1.0, and about 5 with payloads of 1 KiB | Too small here. It changes no proof, so it is the first candidate for large payloads |
+| The batch descriptor hashes the payloads' hashes, not their bytes | A typical body takes 3.0 µs instead of 4.6. Descriptors are 2.7% of the CPU | 1.0, and about 3 with payloads of 1 KiB | Too small, and a receiver would have to decode a body before it can authenticate it |
 | A packet's leaf is its previous receipt, and a batch's node binds the position | Leaves are 1.2% of the CPU | 1.0 | Too small |
 | Inner nodes of 64 B with `gohashtree` | 110 ns per node alone and 88 in batches of 16, against 180 | 1.1 | Too small for a change of every proof |
 | Senders estimate a receiver's entry span more exactly | 195,026 checks/s at 56 ms; 194,792 and 195,713 with two other estimates | 0 | Gaps break only 3% of the runs |
