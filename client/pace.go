@@ -16,30 +16,31 @@ const (
 	pacedBatchDuration = 100 * time.Millisecond
 	// maxPacedQueueDuration is the time's worth of operations that a producer with RefuseWhenOverloaded accepts.
 	maxPacedQueueDuration = 2 * pacedBatchDuration
-	// Without another refusal the rate doubles every paceDoublingTime, and ends after paceTimeout.
-	paceDoublingTime, paceTimeout = time.Second, 15 * time.Second
+	// Without another refusal the rate doubles in paceDoublingTime, grows ever faster, and ends after paceTimeout.
+	paceDoublingTime, paceTimeout = 1500 * time.Millisecond, 6 * time.Second
 )
 
 // pace is a producer's rate after a refusal with a RetryRate.
 type pace struct {
 	refusal     *ir.Error
-	refusedAt   time.Time
+	resumeAt    time.Time
 	nextBatchAt time.Time
 }
 
 func (p *pace) recordRefusal(refusal *ir.Error, now time.Time) {
 	if refusal.RetryRate > 0 {
-		*p = pace{refusal: refusal, refusedAt: now}
+		*p = pace{refusal: refusal, resumeAt: now.Add(refusal.RetryAfter.Std())}
 	}
 }
 
 func (p *pace) isActive(now time.Time) bool {
-	return p.refusal != nil && now.Sub(p.refusedAt) < paceTimeout
+	return p.refusal != nil && now.Sub(p.resumeAt) < paceTimeout
 }
 
 // getRate returns the operations per second of an active pace.
 func (p *pace) getRate(now time.Time) float64 {
-	return float64(p.refusal.RetryRate) * math.Exp2(float64(now.Sub(p.refusedAt))/float64(paceDoublingTime))
+	elapsed := float64(max(now.Sub(p.resumeAt), 0)) / float64(paceDoublingTime)
+	return float64(p.refusal.RetryRate) * math.Exp2(elapsed*elapsed)
 }
 
 // getOperationCount returns how many operations the rate allows in duration, and at least one.
@@ -52,7 +53,8 @@ func (p *pace) getOperationCount(duration time.Duration, now time.Time) int {
 
 func (p *pace) recordBatch(operationCount int, now time.Time) {
 	if p.isActive(now) {
-		p.nextBatchAt = now.Add(time.Duration(float64(operationCount) / p.getRate(now) * float64(time.Second)))
+		duration := time.Duration(float64(operationCount) / p.getRate(now) * float64(time.Second))
+		p.nextBatchAt = now.Add(max(duration, pacedBatchDuration/2))
 	}
 }
 
@@ -83,6 +85,10 @@ func (p *Producer) checkOverload() *ir.Error {
 	w := &p.window
 	if w.overload != nil && w.overload.cause.RetryRate == 0 {
 		return w.overload.cause
+	}
+	// The answers of earlier transactions keep arriving for a finality delay, and say nothing about the refused one.
+	if w.overloadSequence > w.getAcknowledged() && w.lastOverload.RetryRate == 0 && time.Since(w.overloadAt) < 2*maxResendDelay {
+		return w.lastOverload
 	}
 	if w.pace.refusal != nil && len(p.queue) >= w.pace.getOperationCount(maxPacedQueueDuration, time.Now()) {
 		return w.pace.refusal

@@ -72,7 +72,7 @@ func TestEveryKindOfWriteWaitsForTheTimeToRetry(t *testing.T) {
 func TestRefusedSendHoldsBackNoOtherOperation(t *testing.T) {
 	var refusalCount atomic.Int64
 	_, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
-		if _, isSend := transaction.Operations[0].(*ir.Send); !isSend {
+		if send, isSend := transaction.Operations[0].(*ir.Send); !isSend || len(send.Payload) > 0 {
 			return fault{}
 		}
 		refusalCount.Add(1)
@@ -86,6 +86,12 @@ func TestRefusedSendHoldsBackNoOtherOperation(t *testing.T) {
 	}()
 	testnet.WaitUntil(t, "the send is refused", func() bool { return refusalCount.Load() > 0 })
 	mustSucceed(t, sdk.DetachArchive(t.Context(), "A"))
+	testnet.WaitUntil(t, "a send takes another producer", func() bool {
+		attempt, stop := context.WithTimeout(t.Context(), time.Second)
+		defer stop()
+		_, err := sdk.Send(attempt, "A", client.Message{Destination: "B", Payload: []byte("accepted")})
+		return err == nil
+	})
 	cancel()
 	if err := <-sendErr; !errors.Is(err, context.Canceled) {
 		t.Errorf("Send returned %v, expected the context's error", err)

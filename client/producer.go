@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fallowmere/hopgate/client/internal/ordering"
@@ -79,6 +80,8 @@ type Producer struct {
 	stopped  chan struct{}
 	// wake tells the transmitting goroutine that its state changed.
 	wake chan struct{}
+	// pacedUntil is the end of window.pace in Unix nanoseconds, for readers without the mutex.
+	pacedUntil atomic.Int64
 
 	mutex      sync.Mutex
 	queue      []*operation

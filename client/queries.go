@@ -141,6 +141,8 @@ type ReplicaStatus struct {
 	Height               uint64
 	// ApplyLag is how long the oldest block that the replica has not applied has been final.
 	ApplyLag time.Duration
+	// CongestedQueues is set on a leader.
+	CongestedQueues []CongestedQueue
 }
 
 // ListReplicas asks every replica of the ledger called ledgerName for its status, in parallel.
@@ -174,6 +176,7 @@ func (c *Client) ListReplicas(ctx context.Context, ledgerName string) ([]Replica
 				Height:     status.Height,
 				ApplyLag:   ir.Duration(status.ApplyLagMs).Std(),
 			}
+			statuses[index].CongestedQueues = convertCongestedQueues(status.CongestedQueues)
 		})
 	}
 	group.Wait()

@@ -99,6 +99,8 @@ type Status struct {
 	// Reason says why the message waits or failed, or gives the application's error. For a failed
 	// message it is the verdict.
 	Reason string `json:"reason"`
+	// CongestedQueues is for the result of Client.FindCongestedQueues. No other method sets it.
+	CongestedQueues []CongestedQueue `json:"congested_queues,omitempty"`
 	// Verdict is the name of the destination's ir.Verdict, or empty while the message is pending.
 	Verdict string `json:"verdict,omitempty"`
 	// Digest is the message digest in hexadecimal. It is empty once the ledgers have pruned it.

@@ -56,6 +56,9 @@ func (p *Producer) selectTransmission(s *session) (*transaction, uint64, time.Du
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now, w := time.Now(), &p.window
+	if w.pace.isActive(now) {
+		p.pacedUntil.Store(w.pace.resumeAt.Add(paceTimeout).UnixNano())
+	}
 	p.requeueRefused(now)
 	p.failQueuedOperations()
 	if delay := w.resumeAt.Sub(now); delay > 0 {
@@ -68,7 +71,7 @@ func (p *Producer) selectTransmission(s *session) (*transaction, uint64, time.Du
 		if len(p.queue) == 0 || w.isFull() || p.awaitsRefusals() {
 			return nil, 0, 0
 		}
-		if delay := s.batches.getDelay(now, len(w.transactions) == 0); delay > 0 && !p.hasFullBatch() {
+		if delay := s.batches.getDelay(now, len(w.transactions) == 0); delay > 0 && !p.hasFullBatch() && !w.pace.isActive(now) {
 			return nil, 0, delay
 		}
 		if delay := max(p.throttle.nextBatchAt.Sub(now), w.pace.nextBatchAt.Sub(now)); delay > 0 {

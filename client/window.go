@@ -50,7 +50,11 @@ type window struct {
 	resendDelay time.Duration
 	// overload is the latest refusal for load since the last answer, or nil.
 	overload *replicaError
-	pace     pace
+	// lastOverload is the latest refusal for load, which hit overloadSequence at overloadAt. An answer does not clear it.
+	lastOverload     *ir.Error
+	overloadSequence uint64
+	overloadAt       time.Time
+	pace             pace
 }
 
 func (w *window) isFull() bool {
@@ -103,6 +107,7 @@ func (w *window) recordRefusal(refused *transaction, tag uint64, refusal *ir.Err
 	switch refusal.Code {
 	case ir.CodeOverloaded, ir.CodeRateLimited:
 		w.overload = &replicaError{cause: refusal, answered: true}
+		w.lastOverload, w.overloadSequence, w.overloadAt = refusal, refused.Sequence, time.Now()
 		w.pace.recordRefusal(refusal, time.Now())
 		w.rewind(int(refused.Sequence - w.transactions[0].Sequence))
 	case ir.CodeSequenceGap, ir.CodeNotLeader:

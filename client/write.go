@@ -144,12 +144,17 @@ func (c *Client) executeWithKey(
 type sharedProducerKey struct {
 	ledger        ir.LedgerID
 	operationType reflect.Type
+	// destination is set while the ledger limits the client's sends, so that a congested path holds back no other.
+	destination ir.LedgerID
 }
 
 func (c *Client) getSharedProducer(ledger ir.LedgerID, value ir.Operation) *Producer {
 	key := sharedProducerKey{ledger: ledger, operationType: reflect.TypeOf(value)}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if send, isSend := value.(*ir.Send); isSend && c.producers[key] != nil && time.Now().UnixNano() < c.producers[key].pacedUntil.Load() {
+		key.destination = send.Destination
+	}
 	if c.producers[key] == nil {
 		c.producers[key] = c.startProducer(ledger, newProducerID(), ProducerOptions{StallTimeout: c.config.RequestTimeout})
 	}

@@ -13,13 +13,18 @@ const (
 	LinkStalled
 	// LinkSlow means that the link makes progress, and is late or was so a short time ago.
 	LinkSlow
+	// LinkLimited means that the source refuses sends for the link or for its sender. The source's leader states that itself,
+	// with the receiver as the Reporter.
+	LinkLimited
 )
 
 // IsStopped reports whether the link carries nothing.
 func (f LinkFault) IsStopped() bool { return f == LinkUnreachable || f == LinkStalled }
 
 // String returns the fault's name in the API and in metrics.
-func (f LinkFault) String() string { return [...]string{"none", "unreachable", "stalled", "slow"}[f] }
+func (f LinkFault) String() string {
+	return [...]string{"none", "unreachable", "stalled", "slow", "limited"}[f]
+}
 
 // LinkReport tells a source that one direction of a link has a fault, or works again. Only the source's leader puts
 // one into a block. It is a hint without a certificate: it affects the paths and the times of attempts, and no outcome.
@@ -51,6 +56,6 @@ func (r *LinkReport) Append(buffer []byte) []byte {
 func ReadLinkReport(reader *wire.Reader) *LinkReport {
 	return &LinkReport{
 		Link: ReadLinkID(reader), Reporter: ReadLedgerID(reader), Time: ReadTime(reader),
-		Fault: LinkFault(reader.Bounded(uint64(LinkSlow))), HeldSince: ReadTime(reader), Delay: Duration(ReadTime(reader)),
+		Fault: LinkFault(reader.Bounded(uint64(LinkLimited))), HeldSince: ReadTime(reader), Delay: Duration(ReadTime(reader)),
 	}
 }

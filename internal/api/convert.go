@@ -218,7 +218,7 @@ func (c converter) convertAvoidedLink(link inspect.AvoidedLink) *hopgatev1.Avoid
 	converted := &hopgatev1.AvoidedLink{
 		Link: c.convertLink(link.Link), Cause: link.GetCause(), Since: convertTime(link.Time), DelayMs: uint64(link.Delay),
 	}
-	if link.Reporter != 0 {
+	if link.Reporter != 0 && link.Fault != ir.LinkLimited {
 		converted.Reporter = c.GetLedgerName(link.Reporter)
 	}
 	return converted

@@ -236,11 +236,17 @@ func (s *server) GetReplicaStatus(ctx context.Context, _ *connect.Request[hopgat
 	if err != nil {
 		return nil, toRPCError(err)
 	}
+	var queues []*hopgatev1.CongestedQueue
+	if status.Leader {
+		queues = s.listCongestedQueues(ctx)
+	}
 	return connect.NewResponse(&hopgatev1.GetReplicaStatusResponse{
 		Leader:     status.LeaderName,
 		IsLeader:   status.Leader,
 		Height:     status.AppliedHeight,
 		Recovering: status.Recovering,
 		ApplyLagMs: uint32(status.ApplyLag),
+
+		CongestedQueues: queues,
 	}), nil
 }

@@ -25,7 +25,13 @@ const (
 	// submissionOverhead is the memory that a streamed transaction counts until its answer is sent. It
 	// covers a refusal or a short response.
 	submissionOverhead = 1 << 10
+	// maxSubmissionWait bounds a streamed transaction's wait for the actor. Its client could not see that queue otherwise,
+	// because answers take the finality delay.
+	maxSubmissionWait = time.Second
 )
+
+var errLateSubmission = ir.Errorf(ir.CodeOverloaded, "the client's transactions wait more than %s for this replica; retry later",
+	maxSubmissionWait)
 
 // errAnswerDropped replaces a final response that has no memory. The ledger has stored that response.
 var errAnswerDropped = ir.Errorf(ir.CodeUnavailable,
@@ -302,7 +308,7 @@ func (s *server) receiveTransaction(ctx context.Context, stream *submitStream, q
 	if err != nil {
 		return err
 	}
-	tag, bodyBytes := request.Tag, c.body.finishMessage()
+	tag, bodyBytes, receivedAt := request.Tag, c.body.finishMessage(), time.Now()
 	if tag == 0 {
 		return toRPCError(ir.Errorf(ir.CodeInvalidArgument, "tag is 0, which is reserved for heartbeats"))
 	}
@@ -324,6 +330,9 @@ func (s *server) receiveTransaction(ctx context.Context, stream *submitStream, q
 	s.scheduler.enqueue(&c.writes, func() {
 		defer queue.posted.Release(size)
 		defer c.memory.release(bodyBytes)
+		if refusal == nil && time.Since(receivedAt) > maxSubmissionWait {
+			refusal = errLateSubmission
+		}
 		if refusal != nil {
 			queue.push(submission{tag: tag, err: refusal})
 			return

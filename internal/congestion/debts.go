@@ -55,5 +55,7 @@ func (d *debts) addCost(client string, cost, rate float64, now ir.Time) {
 	if d.repay(rate, now); d.byClient == nil {
 		d.byClient = map[string]float64{}
 	}
-	d.byClient[client] += cost
+	if d.byClient[client] += cost; d.byClient[client] <= 0 {
+		delete(d.byClient, client)
+	}
 }

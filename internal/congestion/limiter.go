@@ -10,30 +10,36 @@ import (
 // Untyped times are in seconds, and rates are in cost per second.
 const (
 	// A limit starts at a delay of onsetDelay, and aims at targetDelay.
-	onsetDelay, targetDelay = 0.8, 0.3
+	onsetDelay, targetDelay = 1.1, 0.3
 	// Besides targetDelay of its own rate, a source may keep shareTime of Arrivals.Share in the queue. That constant part
 	// makes the limited sources' rates converge.
 	shareTime, shareDecayTime = 0.2, 4.0
 	// A source removes an excess in drainTime plus its reach, but keeps minFraction of the rate at which it is served.
-	drainTime, minFraction = 1.5, 0.3
+	drainTime, minFraction = 1.5, 0.4
+	// A queue is assumed to serve at least minRatio of its arrivals, because its delay is noisy.
+	minRatio = 0.4
 	// No limit is below freeRate, divided by floorBase for each second of delay, or below minRate.
 	freeRate, floorBase, minRate = 1024.0, 8.0, 4.0
 	// Without a queue a limit grows, by probeRate per second after one response time of at most maxProbeReach, and ever faster.
-	probeRate, maxProbeReach = 0.3, 6.0
-	// A delay that stays constant for plateauTimeout while the limit is at its floor does not depend on the load.
+	probeRate, maxProbeReach = 0.15, 6.0
+	// A delay that stays constant for plateauTimeout while the limit halves or is at its floor does not depend on the load.
 	plateauTimeout = 6.0
 )
 
 const (
 	// A limit starts if a delay is the highest of onsetWindow, and the queue has been late for minOnsetDuration.
-	minOnsetDuration, onsetWindow ir.Duration = 700, 5000
-	// slopeWindow and rateWindow are the intervals over which the delay's slope and the admitted rate are measured.
-	slopeWindow, rateWindow ir.Duration = 2000, 3000
+	minOnsetDuration, onsetWindow ir.Duration = 950, 5000
+	// rateWindow is the interval over which rates are measured.
+	rateWindow ir.Duration = 3000
 	// A hint is valid for quietTimeout. A limit ends after releaseTimeout without a late hint and without a refusal.
 	quietTimeout, releaseTimeout ir.Duration = 1200, 3000
 	// A queue that has been blocked for blockedTimeout has an outage, which ends its limit.
 	blockedTimeout = 5 * ir.Second
-	historyLength  = 2 * ir.Minute
+	// A queue that is blocked for less than maxBurstInterval works in bursts, and its next one shows the delay.
+	maxBurstInterval = 1500
+	// The target grows by jitterFactor times the mean zigzag of about jitterSampleCount samples, up to maxJitter.
+	jitterFactor, jitterSampleCount, maxJitter = 2, 6, 0.6
+	historyLength                              = 2 * ir.Minute
 )
 
 // limiter is a source's state about one queue, from its first hint until it has been quiet for releaseTimeout.
@@ -42,9 +48,13 @@ type limiter struct {
 	hint     Hint
 	hintedAt ir.Time
 	delays   series
+	// isListed is set only inside Table.SetHints.
+	isListed bool
 	// baseline is the part of the delay that a limit has failed to remove.
 	baseline float64
 	plateau  plateau
+	// jitter is the moving average of the delay's zigzag.
+	jitter float64
 	// timeoutExponent lengthens plateauTimeout after each baseline that proved to be a queue.
 	timeoutExponent int
 	// share is the recent peak of Arrivals.Share, which is too low while limited sources let the queue drain.
@@ -54,38 +64,60 @@ type limiter struct {
 	// reach is the mean time from an admission to the queue.
 	reach float64
 
-	// rate is 0 while there is no limit.
-	rate      float64
-	isAtFloor bool
-	debts     debts
-	// lateAt is the time of the last delay above the target.
+	// rate is 0 while there is no limit. isFixed marks that of KindRateLimit.
+	rate               float64
+	isFixed, isAtFloor bool
+	debts              debts
+	// lateAt is the time of the last delay near or above the target.
 	lateAt, refusedAt, advancedAt ir.Time
+	// starvedSince is the start of the current series of refusals at a rate that another path is likely to beat, or 0.
+	starvedSince ir.Time
 }
 
+// addHint takes a new measurement. One with a Delay of 0 stands for the absence of a hint.
 func (l *limiter) addHint(hint Hint, now ir.Time) {
 	delay, previous := toSeconds(hint.Delay), l.hint
-	if previous.IsBlocked && !hint.IsBlocked && now.Sub(l.hintedAt) <= quietTimeout {
+	if l.hint = hint; hint.Delay == 0 {
+		l.hint.Arrivals, delay = previous.Arrivals, toSeconds(MinDelay)/2
+	} else {
+		l.share = max(float64(hint.Share), l.share*math.Exp(-toSeconds(now.Sub(l.hintedAt))/shareDecayTime))
+		l.hintedAt = now
+	}
+	if hint.IsBlocked {
+		if l.rate > 0 && now.Sub(l.delays.getLast().time) > maxBurstInterval {
+			l.adjustRate(delay, now)
+		}
+		return
+	}
+	if previous.IsBlocked && hint.Delay > 0 {
 		// The entries have left in one burst, such as a commit, and waited from the previous delay down to this one.
 		delay = max(delay, (delay+toSeconds(previous.Delay))/2)
 	}
-	l.share = max(float64(hint.Share), l.share*math.Exp(-toSeconds(now.Sub(l.hintedAt))/shareDecayTime))
-	if l.hint, l.hintedAt = hint, now; !hint.IsBlocked {
-		l.delays = append(l.delays.getSince(now.Add(-onsetWindow)), point{now, delay})
-		l.updateBaseline(delay, now)
-	}
-	if l.rate > 0 || !hint.IsBlocked && l.isGrowing() && l.admitted.getRate(now, rateWindow, now) > l.share {
+	l.delays = append(l.delays.getSince(now.Add(-onsetWindow)), point{now, delay})
+	l.jitter += (l.delays.measureZigzag() - l.jitter) / jitterSampleCount
+	l.updateBaseline(delay, now)
+	if l.rate > 0 { // A single late sample is no reason for a cut.
+		l.adjustRate(min(delay, l.delays[max(len(l.delays)-2, 0)].value), now)
+	} else if l.isGrowing() && l.admitted.getRate(now, rateWindow, now) > l.share {
 		l.adjustRate(delay, now)
 	}
+}
+
+// getTarget adds the delay's fluctuation, because a shorter queue would run empty between bursts.
+func (l *limiter) getTarget() float64 {
+	return l.baseline + targetDelay + min(jitterFactor*l.jitter, maxJitter)
 }
 
 // updateBaseline undoes a limit that does not reduce the delay, by moving the target above that delay.
 func (l *limiter) updateBaseline(delay float64, now ir.Time) {
 	isIndependent := l.plateau.addSample(delay, float64(l.hint.Rate), now)
 	timeout := math.Ldexp(plateauTimeout+delay, l.timeoutExponent)
+	l.plateau.peakLimit = max(l.plateau.peakLimit, l.rate)
+	isCut := l.isAtFloor || l.rate < l.plateau.peakLimit/2 && l.plateau.meanDelay > l.getTarget()+plateauBand
 	switch {
-	case l.rate > 0 && (isIndependent || l.isAtFloor && toSeconds(now.Sub(l.plateau.startedAt)) > timeout):
+	case l.rate > 0 && (isIndependent || isCut && toSeconds(now.Sub(l.plateau.startedAt)) > timeout):
 		l.baseline, l.plateau = l.plateau.meanDelay, plateau{}
-	case l.rate > 0 && l.baseline > 0 && delay > l.baseline+onsetDelay: // The higher rate has raised the delay.
+	case l.rate > 0 && l.baseline > 0 && delay > l.getTarget()+onsetDelay-targetDelay: // The higher rate has raised the delay.
 		l.baseline, l.timeoutExponent = 0, min(l.timeoutExponent+2, 4)
 	default:
 		l.baseline = min(l.baseline, delay)
@@ -95,7 +127,13 @@ func (l *limiter) updateBaseline(delay float64, now ir.Time) {
 // isGrowing tells an overload from a stall or an outage, after which the delay starts high and falls.
 func (l *limiter) isGrowing() bool {
 	last, earlier := l.delays.getLast(), l.delays[:len(l.delays)-1]
-	return last.value >= l.baseline+onsetDelay && last.time.Sub(l.delays[0].time) >= minOnsetDuration &&
+	standing := l.delays
+	for index, p := range l.delays {
+		if p.value < toSeconds(MinDelay) {
+			standing = l.delays[index+1:]
+		}
+	}
+	return last.value >= l.getTarget()+onsetDelay-targetDelay && last.time.Sub(standing[0].time) >= minOnsetDuration &&
 		earlier.getLast().value >= last.value/2 &&
 		!slices.ContainsFunc(earlier, func(p point) bool { return p.value >= last.value })
 }
@@ -103,13 +141,18 @@ func (l *limiter) isGrowing() bool {
 // adjustRate sets the rate from a window. The delay says which of the source's admissions the queue serves now, as an
 // acknowledgement would. Everything later is in flight, so a long reach causes no oscillation.
 func (l *limiter) adjustRate(delay float64, now ir.Time) {
-	position := now.Add(-ir.Duration((l.reach + delay) * float64(ir.Second)))
+	getPosition := func(p point) ir.Time { return p.time.Add(-ir.Duration((l.reach + p.value) * float64(ir.Second))) }
+	position := getPosition(point{now, delay})
 	pastRate := l.admitted.getRate(position, rateWindow, now)
-	recent := l.delays.getSince(min(now.Add(-slopeWindow), l.delays[max(len(l.delays)-2, 0)].time))
-	servedRate := pastRate * max(1-recent.computeSlope(), 0.05)
-	window := servedRate*(l.reach+l.baseline+targetDelay) + shareTime*float64(l.hint.Share)
+	var served series
+	for _, p := range l.delays.getSince(min(now.Add(-rateWindow), l.delays[max(len(l.delays)-2, 0)].time)) {
+		served = append(served, point{p.time, -l.admitted.getCostSince(getPosition(p), pastRate)})
+	}
+	servedRate := max(served.computeSlope(), minRatio*pastRate)
+	window := servedRate*(l.reach+l.getTarget()) + shareTime*float64(l.hint.Share)
 	rate := servedRate + (window-l.admitted.getCostSince(position, pastRate))/(drainTime+l.reach)
-	floor, isLate := getFloor(delay-l.baseline), delay > l.baseline+targetDelay
+	// A probe overshoots by its growth in one response time, so none starts while a queue is near the target.
+	floor, isLate := getFloor(delay-l.baseline), delay > (l.baseline+toSeconds(MinDelay)+l.getTarget())/2
 	l.isAtFloor = isLate && rate < floor
 	if rate = max(rate, minFraction*servedRate, floor); isLate {
 		l.rate, l.lateAt = rate, now
@@ -120,11 +163,23 @@ func (l *limiter) adjustRate(delay float64, now ir.Time) {
 
 func getFloor(delay float64) float64 { return max(freeRate*math.Pow(floorBase, -delay), minRate) }
 
+func (l *limiter) recordRefusal(now ir.Time) {
+	if !l.isFixed && l.rate > getFloor(onsetDelay) {
+		l.starvedSince = 0
+	} else if l.starvedSince == 0 || now.Sub(l.refusedAt) > releaseTimeout {
+		l.starvedSince = now
+	}
+	l.refusedAt = now
+}
+
 // advance raises or ends the limit of a queue that is not late, and reports whether the limiter is still needed.
 func (l *limiter) advance(now ir.Time) (isNeeded bool) {
 	l.admitted.addCost(0, now)
 	l.admitted.totals = l.admitted.totals.getSince(now.Add(-historyLength))
 	switch quietDuration := now.Sub(l.lateAt); {
+	case l.isFixed:
+		l.debts.repay(l.rate, now)
+		return len(l.debts.byClient) > 0 || now.Sub(l.refusedAt) < releaseTimeout
 	case l.rate == 0:
 	case min(quietDuration, now.Sub(l.refusedAt)) > releaseTimeout,
 		l.hint.IsBlocked && now.Sub(l.hintedAt) <= quietTimeout && l.hint.Delay > blockedTimeout &&
@@ -140,8 +195,10 @@ func (l *limiter) advance(now ir.Time) (isNeeded bool) {
 
 func (l *limiter) addLoad(client string, load Load, now ir.Time) {
 	l.admitted.addCost(load.Cost, now)
-	recentCost := l.admitted.total - l.admitted.getTotalAt(now.Add(-rateWindow))
-	l.reach += (toSeconds(load.Reach) - l.reach) * load.Cost / max(recentCost, load.Cost)
+	if load.Cost > 0 {
+		recentCost := l.admitted.total - l.admitted.getTotalAt(now.Add(-rateWindow))
+		l.reach += (toSeconds(load.Reach) - l.reach) * load.Cost / max(recentCost, load.Cost)
+	}
 	if l.rate > 0 {
 		l.debts.addCost(client, load.Cost, l.rate, now)
 	}

@@ -56,7 +56,9 @@ type modelServer struct {
 	getCapacity func(second float64) float64
 	// getExtraDelay, unless nil, returns a delay that does not depend on the load.
 	getExtraDelay func(second float64) float64
-	queues        []Queue
+	// maxPause, unless 0, makes each queue work in bursts, as the processes of a saturated machine do.
+	maxPause ir.Duration
+	queues   []Queue
 
 	waiting  []modelEntry
 	servedAt ir.Time
@@ -77,19 +79,21 @@ type model struct {
 	inTransit map[ir.Time][]modelEntry
 	hints     map[ir.Time][]Hint
 	meters    map[Queue]*Meter
+	// pauses has the start and the end of each queue's current pause.
+	pauses map[Queue][2]ir.Time
 }
 
 func newModel(seed uint64) *model {
 	return &model{
 		random: rand.New(rand.NewPCG(seed, 0)), inTransit: map[ir.Time][]modelEntry{}, hints: map[ir.Time][]Hint{},
-		meters: map[Queue]*Meter{},
+		meters: map[Queue]*Meter{}, pauses: map[Queue][2]ir.Time{},
 	}
 }
 
 func (m *model) addServer(queueCount int, getCapacity func(float64) float64) *modelServer {
 	server := &modelServer{getCapacity: getCapacity}
 	for range queueCount {
-		queue := Queue{Kind: KindLink, Link: ir.LinkID(len(m.meters) + 1)}
+		queue := Queue{Kind: KindApply, Ledger: ir.LedgerID(len(m.meters) + 1)}
 		server.queues, m.meters[queue] = append(server.queues, queue), &Meter{}
 	}
 	m.servers = append(m.servers, server)
@@ -129,7 +133,7 @@ func (m *model) run(duration ir.Duration) {
 		for _, source := range m.sources {
 			for _, hint := range m.hints[now] {
 				if slices.ContainsFunc(source.clients, func(c *modelClient) bool { return c.fractions[hint.Queue] > 0 }) {
-					source.table.AddHint(hint, now)
+					source.table.SetHints(hint.Ledger, slices.DeleteFunc([]Hint{hint}, func(h Hint) bool { return h.Delay < MinDelay }), now)
 				}
 			}
 			if now%250 == 0 {
@@ -201,10 +205,16 @@ func (m *model) measureQueues(server *modelServer, now ir.Time) {
 		if server.getExtraDelay != nil {
 			delay += ir.Duration(1000 * server.getExtraDelay(getSecond(now)))
 		}
-		if delay >= MinDelay {
-			hint := Hint{queue, now, delay, now.Sub(server.servedAt) >= 500, m.meters[queue].GetArrivals(now)}
-			m.hints[now.Add(hintLatency)] = append(m.hints[now.Add(hintLatency)], hint)
+		if server.maxPause > 0 && now >= m.pauses[queue][1] {
+			duration := ir.Duration(float64(server.maxPause) * math.Pow(m.random.Float64(), 2))
+			m.pauses[queue] = [2]ir.Time{now.Add(-ir.Duration(m.random.Int64N(int64(min(duration, 500)) + 1))), now.Add(duration - 250)}
 		}
+		var pause ir.Duration
+		if server.maxPause > 0 {
+			pause = now.Sub(m.pauses[queue][0])
+		}
+		hint := Hint{queue, now, delay + pause, max(now.Sub(server.servedAt), pause) >= 500, m.meters[queue].GetArrivals(now)}
+		m.hints[now.Add(hintLatency)] = append(m.hints[now.Add(hintLatency)], hint)
 	}
 }
 

@@ -21,17 +21,19 @@ type plateau struct {
 	meanDelay, meanRate  float64
 	// deficit is the seconds by which the arrivals have recently fallen behind meanRate.
 	deficit float64
+	// peakLimit is the source's highest limit since startedAt.
+	peakLimit float64
 }
 
 // addSample reports whether a queue of delay would have drained by now.
 func (p *plateau) addSample(delay, rate float64, now ir.Time) (isIndependent bool) {
-	if now.Sub(p.sampledAt) > quietTimeout || math.Abs(delay-p.meanDelay) > plateauBand || p.meanRate == 0 {
+	if now.Sub(p.sampledAt) > quietTimeout || math.Abs(delay-p.meanDelay) > plateauBand {
 		*p = plateau{startedAt: now, sampledAt: now, meanDelay: delay, meanRate: rate}
 		return false
 	}
 	interval := toSeconds(now.Sub(p.sampledAt))
 	weight := interval / (toSeconds(now.Sub(p.startedAt)) + 0.5)
-	p.deficit = max(p.deficit+(1-deficitSlack-rate/p.meanRate)*interval, 0)
+	p.deficit = max(p.deficit+(1-deficitSlack-(rate+1)/(p.meanRate+1))*interval, 0)
 	p.meanDelay, p.meanRate, p.sampledAt = p.meanDelay+weight*(delay-p.meanDelay), p.meanRate+weight*(rate-p.meanRate), now
 	return p.deficit > p.meanDelay+deficitMargin
 }

@@ -1,6 +1,7 @@
 package congestion
 
 import (
+	"math"
 	"sort"
 
 	"github.com/fallowmere/hopgate/ir"
@@ -23,6 +24,18 @@ func (s series) getSince(start ir.Time) series {
 }
 
 func (s series) getLast() point { return s[len(s)-1] }
+
+// measureZigzag returns the smaller of the last two changes if they have opposite signs, and otherwise 0.
+func (s series) measureZigzag() float64 {
+	if len(s) < 3 {
+		return 0
+	}
+	first, second := s[len(s)-2].value-s[len(s)-3].value, s[len(s)-1].value-s[len(s)-2].value
+	if first*second >= 0 {
+		return 0
+	}
+	return min(math.Abs(first), math.Abs(second))
+}
 
 // computeSlope returns the change per second of the least-squares line, or 0 without two times.
 func (s series) computeSlope() float64 {

@@ -16,6 +16,9 @@ const (
 	rateLimitFraction = 15.0 / 16
 )
 
+// starvationTimeouts is by limiter.isFixed. A limit after a delay is low for a few seconds at the start of any overload.
+var starvationTimeouts = map[bool]ir.Duration{true: ir.Second, false: 8 * ir.Second}
+
 // Load is what a transaction adds to a queue.
 type Load struct {
 	Queue
@@ -41,6 +44,8 @@ type Status struct {
 	Delay ir.Duration
 	// Rate is the source's limit, or 0 if it has refused nothing for the queue in the last seconds.
 	Rate float64
+	// IsStarving is set if the source has refused for some seconds at a rate limit, or at a rate of a few messages.
+	IsStarving bool
 }
 
 // Table is a leader's limits. The zero value has none.
@@ -67,10 +72,19 @@ func (t *Table) openLimiter(queue Queue, now ir.Time) *limiter {
 	return t.limiters[queue]
 }
 
-// AddHint adapts the limit of the hint's queue. It ignores a repeat.
-func (t *Table) AddHint(hint Hint, now ir.Time) {
-	if l := t.openLimiter(hint.Queue, now); l.hint.Time != hint.Time {
-		l.addHint(hint, now)
+// SetHints adapts the limits to hints, which are all late queues of ledger. It ignores a repeated measurement.
+func (t *Table) SetHints(ledger ir.LedgerID, hints []Hint, now ir.Time) {
+	for _, hint := range hints {
+		l := t.openLimiter(hint.Queue, now)
+		if l.isListed = true; l.hint.Time != hint.Time {
+			l.addHint(hint, now)
+		}
+	}
+	for queue, l := range t.limiters {
+		if queue.Ledger == ledger && !l.isListed && l.hint.Delay > 0 {
+			l.addHint(Hint{}, now)
+		}
+		l.isListed = false
 	}
 }
 
@@ -92,7 +106,7 @@ func (t *Table) GetDelay(queue Queue) ir.Duration {
 func (t *Table) findLimiter(load Load, now ir.Time) *limiter {
 	if load.Kind == KindRateLimit {
 		l := t.openLimiter(load.Queue, now)
-		l.rate = rateLimitFraction * float64(load.RateLimit)
+		l.isFixed, l.rate = true, rateLimitFraction*float64(load.RateLimit)
 		return l
 	}
 	return t.limiters[load.Queue]
@@ -109,7 +123,7 @@ func (t *Table) Check(client string, loads []Load, now ir.Time) (refusal *Refusa
 		if wait == 0 {
 			continue
 		}
-		l.refusedAt = now
+		l.recordRefusal(now)
 		if retryAfter := ir.Duration(math.Ceil(wait * float64(ir.Second))); refusal == nil || retryAfter > refusal.RetryAfter {
 			refusal = &Refusal{
 				Queue: load.Queue, Delay: t.GetDelay(load.Queue), RetryAfter: retryAfter, Rate: rate, Cost: load.Cost,
@@ -119,7 +133,7 @@ func (t *Table) Check(client string, loads []Load, now ir.Time) (refusal *Refusa
 	return refusal
 }
 
-// Charge counts the loads of an admitted transaction of client.
+// Charge counts the loads of an admitted transaction of client. A negative Cost corrects an earlier one.
 func (t *Table) Charge(client string, loads []Load, now ir.Time) {
 	for _, load := range loads {
 		if l := t.findLimiter(load, now); l != nil {
@@ -129,11 +143,16 @@ func (t *Table) Charge(client string, loads []Load, now ir.Time) {
 }
 
 // ListQueues returns the queues for which the source refuses transactions, and those that are late enough for a limit.
-func (t *Table) ListQueues() (statuses []Status) {
+// The table of a former leader has none.
+func (t *Table) ListQueues(now ir.Time) (statuses []Status) {
+	if now.Sub(t.now) > releaseTimeout {
+		return nil
+	}
 	for queue, l := range t.limiters {
 		status := Status{Queue: queue, Delay: t.GetDelay(queue)}
 		if t.now.Sub(l.refusedAt) < releaseTimeout {
 			status.Rate = l.rate
+			status.IsStarving = l.starvedSince != 0 && l.refusedAt.Sub(l.starvedSince) >= starvationTimeouts[l.isFixed]
 		}
 		if status.Rate > 0 || toSeconds(status.Delay) >= onsetDelay {
 			statuses = append(statuses, status)

@@ -7,6 +7,7 @@ import (
 	"github.com/fallowmere/hopgate/apps/inbox"
 	"github.com/fallowmere/hopgate/internal/gateway/gatewaytest"
 	"github.com/fallowmere/hopgate/internal/knownissue"
+	"github.com/fallowmere/hopgate/internal/routing"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -17,6 +18,24 @@ func (f *fixture) sendWithTimeout(send ir.Send, timeout ir.Duration) ir.Verdict 
 	id := f.alpha.Send(1, &send)[0]
 	f.RunUntil(timeout+ir.Minute, "the message is decided", func() bool { return f.getVerdict(id) != 0 })
 	return f.getVerdict(id)
+}
+
+// getPromptTimeout returns a timeout of 1 s above the floor of send.
+func (f *fixture) getPromptTimeout(send *ir.Send) ir.Duration {
+	route, err := routing.FindPreferred(f.Registry, routing.Request{Source: alpha, Destination: send.Destination})
+	expectCode(f.t, err, "")
+	return route.Floor + ir.Second
+}
+
+// expectOnlyHeavyClientIsDelayed checks that heavyClient must wait with heavy, and that the administrator's send does not.
+func (f *fixture) expectOnlyHeavyClientIsDelayed(heavy ir.Operation, send *ir.Send) {
+	f.t.Helper()
+	refusal := f.alpha.Submit(f.alpha.Sign(ir.ClientTransaction{
+		Sender: heavyClient, Producer: f.alpha.NewProducer(), Sequence: 1, Operations: []ir.Operation{heavy},
+	}), nil)
+	expectCode(f.t, refusal, ir.CodeRateLimited)
+	expectEqual(f.t, "whether the refusal has a time to retry and a rate", refusal.RetryAfter > 0 && refusal.RetryRate > 0, true)
+	expectEqual(f.t, "the other client's verdict", f.sendWithTimeout(*send, f.getPromptTimeout(send)), ir.VerdictExecuted)
 }
 
 func TestBacklogOnARateLimitedLinkLeavesTimeForAnotherClient(t *testing.T) {
@@ -88,13 +107,12 @@ func TestKnownIssueOneBatchExceedsTheRateLimitOfItsLink(t *testing.T) {
 	knownissue.Expect(t, f.beta.GetOverview(f.Now).Totals.Executed > 15, "a batch passes a rate limit as a whole")
 }
 
-func TestKnownIssueSharedTransactionExceedsARateLimitedLink(t *testing.T) {
+func TestTransactionAboveARateLimitDelaysOnlyItsClient(t *testing.T) {
 	t.Parallel()
 	f, send := newBudgetFixture(t, 1), newSizedSend(gamma, 0)
 	f.reviseLink("beta", "gamma", func(link *registry.Link) { link.RateLimit = 50 })
 	f.submitHeavy(ir.ClientTransaction{Sequence: 1, Operations: repeatSend(1500, send)})
-	verdict := f.sendWithTimeout(*send, 10*ir.Second)
-	knownissue.Expect(t, verdict == ir.VerdictExpired, "a backlog of concurrent sends expires another client's message")
+	f.expectOnlyHeavyClientIsDelayed(send, send)
 }
 
 func TestKnownIssueSeveralSourcesExceedARateLimitedLink(t *testing.T) {
@@ -104,11 +122,11 @@ func TestKnownIssueSeveralSourcesExceedARateLimitedLink(t *testing.T) {
 	for _, f.alpha = range []*gatewaytest.Ledger{f.beta, f.hub, f.alpha} {
 		f.sendHeavy(250, send)
 	}
-	verdict := f.sendWithTimeout(*send, 10*ir.Second)
-	knownissue.Expect(t, verdict == ir.VerdictExpired, "the backlogs of several sources expire another client's message")
+	verdict := f.sendWithTimeout(*send, f.getPromptTimeout(send))
+	knownissue.Expect(t, verdict == ir.VerdictExpired, "the first bursts of several sources expire another client's message")
 }
 
-func TestKnownIssueKeyedSendsExceedARateLimitedLink(t *testing.T) {
+func TestKeyedSendsAboveARateLimitDelayOnlyTheirClient(t *testing.T) {
 	t.Parallel()
 	f, send := newBudgetFixture(t, 1), newSizedSend(gamma, 0)
 	f.reviseLink("beta", "gamma", func(link *registry.Link) { link.RateLimit = 10 })
@@ -120,6 +138,28 @@ func TestKnownIssueKeyedSendsExceedARateLimitedLink(t *testing.T) {
 		}
 		f.Run(500)
 	}
-	verdict := f.sendWithTimeout(*send, 20*ir.Second)
-	knownissue.Expect(t, verdict == ir.VerdictExpired, "a backlog of keyed sends expires another client's message")
+	expectEqual(t, "the other client's verdict", f.sendWithTimeout(*send, f.getPromptTimeout(send)), ir.VerdictExecuted)
+	if saved := f.alpha.GetOverview(f.Now).Totals.Saved; saved < 40 || saved > 90 {
+		t.Errorf("%d messages were saved in 8 s, expected 40 to 90", saved)
+	}
+}
+
+func TestRefusalAtAdmissionLeavesNoGapInAnOrderedChannel(t *testing.T) {
+	f, producer := newLimitedFixture(t, 50), ir.ProducerID{1}
+	send := newSizedSend(gamma, 0)
+	send.Ordered = true
+	submitSends := func(sequence uint64, operations []ir.Operation) *ir.Error {
+		return f.alpha.Submit(f.alpha.Sign(ir.ClientTransaction{
+			Sender: heavyClient, Producer: producer, Sequence: sequence, Operations: operations,
+		}), nil)
+	}
+	expectCode(t, submitSends(1, repeatSend(50, send)), "")
+	refusal := submitSends(2, repeatSend(1, send))
+	expectCode(t, refusal, ir.CodeRateLimited)
+	expectCode(t, submitSends(1, repeatSend(50, send)), "") // A repeat needs its stored response.
+	f.Run(refusal.RetryAfter)
+	expectCode(t, submitSends(3, repeatSend(1, send)), ir.CodeSequenceGap)
+	expectCode(t, submitSends(2, repeatSend(1, send)), "")
+	expectCode(t, submitSends(3, repeatSend(1, send)), "")
+	expectEqual(t, "the execution count", f.Finish(ir.Minute).Executed, 52)
 }

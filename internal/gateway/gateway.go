@@ -116,7 +116,7 @@ func Open(config Config, store statemachine.Store) (*Gateway, error) {
 	g.setRegistry(current)
 	g.admission = admission.NewController(admission.Parts{
 		Block: g.block, Decoder: g.decoder, Restore: g.restore, Links: g.links, Producers: g.producers,
-		Revisions: g.revisions, Witness: g.witness, PredictPath: g.source.PredictPath,
+		Revisions: g.revisions, Witness: g.witness, Paths: g.source,
 	}, config.DrawSample)
 	return g, nil
 }

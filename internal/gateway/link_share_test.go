@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -40,7 +39,7 @@ func TestLinkShareRefusalFencesItsStreamUntilItIsAcknowledged(t *testing.T) {
 	}
 }
 
-func TestKnownIssueUnrefusableSendsExceedARateLimitedLink(t *testing.T) {
+func TestOrderedSendsAndCallsAboveARateLimitDelayOnlyTheirClient(t *testing.T) {
 	ordered := newSizedSend(gamma, 0)
 	ordered.Ordered = true
 	for name, operations := range map[string][]ir.Operation{
@@ -50,8 +49,7 @@ func TestKnownIssueUnrefusableSendsExceedARateLimitedLink(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newLimitedFixture(t, 50)
 			f.submitHeavy(ir.ClientTransaction{Sequence: 1, Operations: operations})
-			verdict := f.sendWithTimeout(*newSizedSend(gamma, 0), 10*ir.Second)
-			knownissue.Expect(t, verdict == ir.VerdictExpired, "one transaction expires another client's message")
+			f.expectOnlyHeavyClientIsDelayed(operations[0], newSizedSend(gamma, 0))
 		})
 	}
 }

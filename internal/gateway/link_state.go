@@ -44,6 +44,11 @@ func (g *Gateway) GetCurrentLoad() *ir.LoadReport { return g.admission.GetCurren
 // GetLoggedLoad implements linkstate.Gateway.
 func (g *Gateway) GetLoggedLoad() *ir.LoadReport { return g.source.GetLoadReport() }
 
+// ListCongestedQueues implements inspect.Gateway.
+func (g *Gateway) ListCongestedQueues(now ir.Time) []inspect.CongestedQueue {
+	return g.GetLimits().ListQueues(now)
+}
+
 func (g *Gateway) listAvoidedLinks(now ir.Time) (avoided []inspect.AvoidedLink) {
 	for _, report := range g.links.ListReports() {
 		if profile := g.block.Registry.GetProfile(report.Link); profile != nil && !profile.Link.Removed {

@@ -9,6 +9,7 @@ import (
 
 // congestHub leaves one working path to beta, which carries 10 messages/s.
 func (f *fixture) congestHub() {
+	f.alpha.IgnoresLimits = true
 	f.reviseLink("alpha", "hub", func(link *registry.Link) { link.RateLimit = 10 })
 	f.GetLedger("bypass").IsDown = true
 }

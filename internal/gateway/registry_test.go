@@ -117,9 +117,14 @@ func TestRateLimits(t *testing.T) {
 	results := f.alpha.Execute(repeatSend(101, newPinnedSend(0))...)
 	expectCode(t, results[99].Err, "")
 	expectCode(t, results[100].Err, ir.CodeRateLimited)
+	f.alpha.IgnoresLimits = true
 	f.runLoad(4*ir.Second, 10, newPinnedSend(0))
-	if executed := f.beta.GetOverview(f.Now).Totals.Executed; executed > 120 {
-		t.Fatalf("%d messages passed the limited link in 4 s", executed)
+	if executed := f.beta.GetOverview(f.Now).Totals.Executed; executed > 100+4*20/2+10 {
+		t.Fatalf("%d messages passed the limited link in 4 s, expected one batch and half of the limit", executed)
+	}
+	f.Run(12 * ir.Second)
+	if executed := f.beta.GetOverview(f.Now).Totals.Executed; executed > 17*20 {
+		t.Fatalf("%d messages passed the limited link in 16 s, expected at most its limit and a burst of 1 s", executed)
 	}
 	expectEqual(t, "the execution count", f.Finish(2*ir.Minute).Executed, 500)
 }

@@ -40,6 +40,8 @@ func (a avoidance) describeAvoidance(profile *registry.Profile, finding *Finding
 	reason := "acknowledgements of messages that took it are overdue"
 	switch cause := a.entry.Cause; {
 	case cause == inspect.AvoidedAfterTimeout:
+	case cause == ir.LinkLimited.String():
+		reason = "they have had to refuse sends for it"
 	case delay > 0:
 		reason = fmt.Sprintf("%s reports that it is about %s late", a.entry.Reporter, delay.Round(time.Second))
 	case cause == ir.LinkSlow.String():

@@ -145,6 +145,13 @@ func TestDiagnose(t *testing.T) {
 			[]string{"ok link A->B (light_client): link_avoided"}},
 		{"a link that is seconds late needs attention", func(o observation) { o.avoidLink(8000) },
 			[]string{"degraded link A->B (light_client): link_avoided"}},
+		{"a queue for which a source refuses sends is named", func(o observation) {
+			o.Ledgers["A"].Replicas[0].CongestedQueues = []client.CongestedQueue{
+				{Stage: "apply", Ledger: "A", DelayMs: 900},
+				{Stage: "commit", Ledger: "B", DelayMs: 900, Limit: 500},
+				{Stage: "rate_limit", Ledger: "A", Link: o.Registry.GetOutbound(1)[0].ID, To: "B", Limit: 50},
+			}
+		}, []string{"degraded ledger B: congested", "degraded link A->B (light_client): congested"}},
 		{"a window that has ended explains nothing", func(o observation) { o.stallLink(-time.Minute) },
 			[]string{"stuck link A->B (light_client): relay_late"}},
 		{"a firewall before every transport port blames no process", func(o observation) {

@@ -98,6 +98,7 @@ const (
 	CauseRelayLate           Cause = "relay_late"
 	CauseWindowExtended      Cause = "window_extended"
 	CauseLinkAvoided         Cause = "link_avoided"
+	CauseCongested           Cause = "congested"
 	CauseForgery             Cause = "forgery"
 	CauseFalseClaim          Cause = "false_claim"
 	CauseRepeatedBatches     Cause = "repeated_batches"

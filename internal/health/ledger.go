@@ -70,6 +70,9 @@ func (d *diagnosis) diagnoseLedger(record *registry.Ledger, processFindings []Fi
 		problems = append(problems, newProblem(CauseRevisionMissing, "the ledger has registry revision %d of %d",
 			revision, d.Registry.Revision()).setRemedy("run %s", "registry resume"))
 	}
+	if problem := d.diagnoseCongestion(record.Name, 0); problem != nil {
+		problems = append(problems, problem)
+	}
 	for _, process := range processFindings {
 		if process.Condition != OK && slices.Contains(process.Ledgers, record.Name) {
 			problems = append(problems, &process.Problem)

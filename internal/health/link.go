@@ -71,6 +71,8 @@ func (d *diagnosis) diagnoseLink(profile *registry.Profile) Finding {
 		finding.Condition = OK
 		if refusal := cmp.Or(d.diagnoseAccess(ends[0]), d.diagnoseAccess(ends[1])); refusal != nil {
 			finding.Condition, finding.Problem = Unknown, *refusal
+		} else if congestion := d.diagnoseCongestion(ends[0], profile.ID); congestion != nil {
+			finding.Condition, finding.Problem = Degraded, *congestion
 		} else if finding.AvoidedBy != nil {
 			d.avoidances[profile.ID].describeAvoidance(profile, &finding)
 		}

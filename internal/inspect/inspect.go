@@ -3,6 +3,7 @@
 package inspect
 
 import (
+	"github.com/fallowmere/hopgate/internal/congestion"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol"
@@ -17,6 +18,8 @@ type Gateway interface {
 	GetFenceTerm() registry.Term
 	// CheckRollback fails with CodeRolledBack while the ledger is stopped because it lost final blocks.
 	CheckRollback() *ir.Error
+	// ListCongestedQueues returns what a leader knows of the network's queues.
+	ListCongestedQueues(now ir.Time) []CongestedQueue
 	// GetSourceStatus returns what the source knows of a message, or CodeUnknownMessage.
 	GetSourceStatus(id ir.MessageID) (SourceStatus, *ir.Error)
 	// GetSettlement is a part of GetSourceStatus that needs no payload. It is zero for an unknown message.
@@ -277,6 +280,9 @@ type Overview struct {
 	DeferredStreams []DeferredStream
 	History         History
 }
+
+// CongestedQueue is a queue that is late, or for which a source refuses sends.
+type CongestedQueue = congestion.Status
 
 // AvoidedLink is a report of a link's fault in a source's table. Without a Fault it has only the Link, which the source
 // avoids because of its own timeouts.

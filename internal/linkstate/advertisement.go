@@ -96,7 +96,8 @@ func (a *advertisement) verify(network ir.Hash, epoch *registry.Epoch, signature
 	}
 	for reader.Remaining() > 0 && reader.Err() == nil {
 		report := *ir.ReadLinkReport(reader)
-		if count := len(a.reports); report.Reporter != a.ledger || report.Fault == 0 || count == maxReportCount ||
+		if count := len(a.reports); report.Reporter != a.ledger || report.Fault == 0 || report.Fault == ir.LinkLimited ||
+			count == maxReportCount ||
 			count > 0 && report.Link <= a.reports[count-1].Link {
 			reader.Fail("report %d is not a fault that ledger %d sees on a further link", count, a.ledger)
 		}

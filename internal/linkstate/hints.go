@@ -1,9 +1,12 @@
 package linkstate
 
 import (
+	"slices"
+
 	"github.com/fallowmere/hopgate/internal/congestion"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 // scheduleHintTick measures the queues again halfway between two ticks.
@@ -26,7 +29,6 @@ func (s *session) measureQueues() {
 		if hint.Delay >= congestion.MinDelay && len(s.hints) < maxReportCount {
 			hint.Ledger, hint.Arrivals = self, s.gateway.GetArrivals(hint.Link, s.now)
 			s.hints = append(s.hints, hint)
-			limits.AddHint(hint, s.now)
 		}
 	}
 	addLag := func(kind congestion.Kind, lag statemachine.Lag, position *uint64) {
@@ -54,6 +56,7 @@ func (s *session) measureQueues() {
 		}
 	}
 	s.measuredAt = s.now
+	limits.SetHints(self, s.hints, s.now)
 	limits.Advance(s.now)
 }
 
@@ -69,10 +72,26 @@ func appendLinkHints(hints, previous []congestion.Hint, link ir.LinkID) []conges
 
 // acceptHints passes on another ledger's hints about its own queues.
 func (s *session) acceptHints(advertised *advertisement) {
-	for _, hint := range advertised.hints {
+	isForeign := func(hint congestion.Hint) bool {
 		profile := s.registry.GetProfile(hint.Link)
-		if hint.Ledger != s.monitor.config.Ledger && (hint.Link == 0 || profile != nil && profile.From.ID == hint.Ledger) {
-			s.gateway.GetLimits().AddHint(hint, s.now)
+		return hint.Link != 0 && (profile == nil || profile.From.ID != hint.Ledger)
+	}
+	if advertised.ledger != s.monitor.config.Ledger {
+		s.gateway.GetLimits().SetHints(advertised.ledger, slices.DeleteFunc(slices.Clone(advertised.hints), isForeign), s.now)
+	}
+}
+
+// listStarvingLinks returns the links that the source should avoid because of its limits, so that a false hint or a rate
+// limit refuses no messages that have another path.
+func (s *session) listStarvingLinks() (profiles []*registry.Profile) {
+	for _, queue := range s.gateway.GetLimits().ListQueues(s.now) {
+		switch profile := s.registry.GetProfile(queue.Link); {
+		case !queue.IsStarving:
+		case profile != nil:
+			profiles = append(profiles, profile)
+		case queue.Ledger != s.monitor.config.Ledger:
+			profiles = append(profiles, s.registry.GetOutbound(queue.Ledger)...)
 		}
 	}
+	return profiles
 }

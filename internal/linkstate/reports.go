@@ -13,6 +13,8 @@ const (
 	firstAdvertisementTickCount = 2 + max(unreachableTickCount, stalledTickCount, slowTickCount)
 	// heldSinceMargin covers the time in which a batch that is ready reaches its receiver.
 	heldSinceMargin = 2 * ir.Second
+	// For limitedHoldTime, a source prefers any path that is at most limitedDetour slower to one for which it refuses sends.
+	limitedHoldTime, limitedDetour = ir.Minute, 750
 )
 
 type reportKey struct {
@@ -109,8 +111,21 @@ func (s *session) logReports() {
 	var changes []ir.LinkReport
 	for key, report := range table {
 		advertised := s.database.byLedger[key.reporter]
-		if report.Fault != 0 && advertised != nil && advertised.findReport(key.link).Fault == 0 {
+		switch {
+		case report.Fault == 0 || advertised.findReport(key.link).Fault != 0:
+		case report.Fault == ir.LinkLimited:
+			if s.now.Sub(report.Time) > limitedHoldTime {
+				changes = append(changes, ir.LinkReport{Link: key.link, Reporter: key.reporter, Time: s.now})
+			}
+		case advertised != nil:
 			changes = append(changes, ir.LinkReport{Link: key.link, Reporter: key.reporter, Time: ir.Time(advertised.sequence)})
+		}
+	}
+	for _, profile := range s.listStarvingLinks() {
+		key := reportKey{profile.ID, profile.To.ID}
+		if table[key].Fault == 0 && s.database.byLedger[key.reporter].findReport(key.link).Fault == 0 {
+			table[key] = ir.LinkReport{Link: key.link, Reporter: key.reporter, Time: s.now, Fault: ir.LinkLimited, Delay: limitedDetour}
+			changes = append(changes, table[key])
 		}
 	}
 	for _, advertised := range s.database.advertisements {

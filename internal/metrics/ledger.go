@@ -25,8 +25,9 @@ type ledgerState struct {
 	limits   registry.Limits
 	now      ir.Time
 	// unarchivedTime is the block time of the oldest history record that the archive lacks, or 0.
-	unarchivedTime ir.Time
-	overhead       overheadHistograms
+	unarchivedTime  ir.Time
+	overhead        overheadHistograms
+	congestedQueues []inspect.CongestedQueue
 }
 
 // takeSnapshot runs on the actor.
@@ -46,7 +47,7 @@ func (c collector) takeSnapshot() snapshot {
 		taken.state = &ledgerState{
 			Overview: overview, registry: taken.registry, limits: taken.registry.GetLedger(c.Ledger).Limits.WithDefaults(), now: now,
 			unarchivedTime: inspect.FindUnarchivedTime(gateway, overview.History.ArchiveCursor),
-			overhead:       c.Overhead.histograms,
+			overhead:       c.Overhead.histograms, congestedQueues: gateway.ListCongestedQueues(now),
 		}
 	})
 	return taken
@@ -89,10 +90,24 @@ func (s *ledgerState) emit(output emitter) {
 	s.emitTotals(output)
 	s.emitBacklog(output)
 	s.emitLinks(output)
+	s.emitCongestion(output)
 	s.emitChannels(output)
 	s.emitApplications(output)
 	s.emitHistory(output)
 	s.overhead.emit(output)
+}
+
+func (s *ledgerState) emitCongestion(output emitter) {
+	for _, queue := range s.congestedQueues {
+		labels := prometheus.Labels{"stage": queue.Kind.String(), "at": s.registry.GetLedgerName(queue.Ledger), "link": "", "to": ""}
+		if profile := s.registry.GetProfile(queue.Link); profile != nil {
+			labels["link"], labels["to"] = strconv.FormatUint(uint64(queue.Link), 10), profile.To.Name
+		}
+		labelled := output.withLabels(labels)
+		labelled.emitGauge("congestion_delay_seconds", "Delay of a congested queue anywhere in the network.", queue.Delay.Std().Seconds())
+		labelled.emitGauge("congestion_limit", "Messages per second that this source admits towards that queue, or 0 if it refuses none.",
+			queue.Rate)
+	}
 }
 
 func (s *ledgerState) emitTotals(output emitter) {

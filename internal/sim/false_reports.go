@@ -30,7 +30,7 @@ func (s *simulation) drawFalseLoad(profile *registry.Profile) *ir.LoadReport {
 }
 
 // startFalseReports logs random reports of one link and of the load on every ledger, until the returned function is called.
-// The leaders' monitors withdraw each false fault, so the link also flaps.
+// The leaders' monitors withdraw each false fault, so the link also flaps. The link's sender gives false hints.
 func (s *simulation) startFalseReports() (stop func()) {
 	profile := drawElement(s, s.Registry.GetOutbound(s.drawLedger().id)...)
 	s.logger.Info("reports of a link are false", "link", profile.ID)
@@ -57,5 +57,9 @@ func (s *simulation) startFalseReports() (stop func()) {
 		s.World.After(s.drawDuration(falseReportInterval), logReport)
 	}
 	logReport()
-	return func() { isStopped = true }
+	stopHints := s.startFalseHints(profile.From.ID)
+	return func() {
+		isStopped = true
+		stopHints()
+	}
 }

@@ -114,6 +114,8 @@ func (s *simulation) transmitRequest(p *producer, pending *request) {
 	s.submitTransaction(p.ledger, pending.encoded, func(encoded []byte, refusal *ir.Error) {
 		switch {
 		case p.isReplaced:
+		case refusal != nil && refusal.RetryAfter > 0:
+			s.count("client/congestion_refusals")
 		case refusal == nil && (!s.isFaulty || !s.drawChance(responseLossPercent)):
 			s.handleResponse(p, pending, encoded)
 		case refusal != nil && refusal.Code == ir.CodeRolledBack && s.rollback.hasHappened(p.ledger):

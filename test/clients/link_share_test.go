@@ -32,9 +32,8 @@ func TestKeyedBatchOverASlowLinkOutlastsItsRequestTimeout(t *testing.T) {
 	}
 }
 
-// The link needs minutes for these sends, so delaying them at the source would exceed their request timeout.
 func TestLinkRateLimitFailsNoSingleWrite(t *testing.T) {
-	network := startLimitedNetwork(t, 1)
+	network := startLimitedNetwork(t, 300)
 	sdk, err := client.Open(string(network.Directory), client.Options{})
 	network.RequireNoError(err)
 	defer sdk.Close()

@@ -70,6 +70,7 @@ var scenarios = map[string]func(*run){
 	"overload-cpu":  runCPUOverload,
 	"overload-disk": runDiskOverload,
 	"overload-hub":  runHubOverload,
+	"overload-step": runLoadStep,
 
 	"neighbour-link":             runLinkNeighbour,
 	"neighbour-rate-limit":       runRateLimitNeighbour,

@@ -60,7 +60,7 @@ func (r *run) runNeighbours(n neighbourhood) {
 		n.shared.Hops.ListIntermediates(), n.shared.Destination)
 	r.runTraffic(n.traffic)
 	for index, description := range []string{sharedLoadIndex: "the shared flow", spreadLoadIndex: "its other flows"} {
-		r.checkOverhead("the light client on "+description, disturbedLimit, func(m *bench.Message) bool {
+		r.checkOverhead("the light client on "+description, time.Second, func(m *bench.Message) bool {
 			return m.LoadIndex == index && m.ScheduledAt >= r.warmup
 		})
 	}
@@ -117,11 +117,11 @@ func runHubNeighbour(r *run) {
 // runBulkNeighbour adds the large payloads to the peak rate.
 func runBulkNeighbour(r *run) {
 	shared := r.startNeighbourNetwork()
-	heavy := r.newHeavyLoad(100, shared)
+	heavy := r.newHeavyLoad(150, shared)
 	heavy.DrawPayloadSize = drawConstant(128 << 10)
 	loads := []bench.Load{heavy, r.newLoad(r.flows, r.peakRate)}
 	r.runNeighbours(neighbourhood{shared: shared, spread: r.flows, traffic: traffic{loads: loads}})
-	r.checkOverhead("the peak load", disturbedLimit, func(m *bench.Message) bool {
+	r.checkOverhead("the peak load", time.Second, func(m *bench.Message) bool {
 		return m.LoadIndex > heavyLoadIndex && m.ScheduledAt >= r.warmup
 	})
 }

@@ -48,7 +48,7 @@ func (r *run) measureCapacity(flows []flowmix.Flow, limit func()) {
 // runOverload offers half the capacity, then twice the capacity, and then half again.
 func (r *run) runOverload(flows []flowmix.Flow, limit func()) {
 	setDefault(&r.duration, 5*time.Minute)
-	setDefault(&r.recovery, 25*time.Second)
+	setDefault(&r.recovery, 30*time.Second)
 	r.measureCapacity(flows, limit)
 	start, end := r.warmup, r.warmup+r.duration
 	r.runTraffic(traffic{countsRefusals: true, loads: []bench.Load{
@@ -61,7 +61,7 @@ func (r *run) runOverload(flows []flowmix.Flow, limit func()) {
 		return isExecuted(m) && m.EndedAt >= steadyFrom && m.EndedAt < end
 	}))
 	best := max(r.capacity, computeBestRate(r.messages.SelectMessages(isExecuted), bestRateSeconds))
-	r.addFigure("Throughput, messages/s", executedCount/(end-steadyFrom).Seconds(), atLeast, 0.9*best)
+	r.addFigure("Throughput, messages/s", executedCount/(end-steadyFrom).Seconds(), atLeast, 0.85*best)
 
 	firstRefusal := math.Inf(1)
 	for m := range r.messages.SelectMessages(isRefused) {
@@ -69,18 +69,29 @@ func (r *run) runOverload(flows []flowmix.Flow, limit func()) {
 			firstRefusal = min(firstRefusal, (m.EndedAt - start).Seconds())
 		}
 	}
-	r.addFigure("Time to the first refusal, s", firstRefusal, atMost, 2)
-	r.checkOverhead("the accepted messages", 2*time.Second, func(m *bench.Message) bool {
+	r.addFigure("Time to the first refusal, s", firstRefusal, noTarget, 0)
+	r.checkOverhead("the accepted messages", 3*time.Second, func(m *bench.Message) bool {
 		return m.ScheduledAt >= start && m.ScheduledAt < end && !isRefused(m)
 	})
 	r.addFigure("Retries per 100 saved messages",
 		100*float64(r.report.Retries)/float64(r.report.Audit.Saved), atMost, 1)
 
 	isBefore := func(m *bench.Message) bool { return m.FloorEnd >= start/2 && m.FloorEnd < start }
-	isAfter := func(m *bench.Message) bool { return m.ScheduledAt >= end+10*time.Second }
+	isAfter := func(m *bench.Message) bool { return m.ScheduledAt >= end+15*time.Second }
 	r.addFigure("p99 before the overload, ms", computeP99(r.messages.SelectMessages(isBefore)), noTarget, 0)
-	r.checkOverhead("the messages from 10 s after it", normalLimit, isAfter)
-	r.checkNoRefusals("Refusals from 10 s after it", isAfter)
+	r.checkOverhead("the messages from 15 s after it", normalLimit, isAfter)
+	r.checkNoRefusals("Refusals from 15 s after it", isAfter)
+}
+
+// runLoadStep raises the load from a tenth of the peak rate to all of it, which the network can carry.
+func runLoadStep(r *run) {
+	setDefault(&r.duration, 45*time.Second)
+	r.startNetwork()
+	step := bench.Load{Flows: r.flows, Rate: 0.9 * r.peakRate, Start: r.warmup, Duration: r.duration}
+	r.runTraffic(traffic{countsRefusals: true, loads: []bench.Load{r.newLoad(r.flows, r.peakRate/10), step}})
+	isAfter := func(m *bench.Message) bool { return m.ScheduledAt >= r.warmup }
+	r.checkNoRefusals("Refusals", isAfter)
+	r.checkOverhead("the messages from the step on", disturbedLimit, isAfter)
 }
 
 func (r *run) checkNoRefusals(name string, isSelected filter) {

@@ -52,6 +52,9 @@ func newStatusCommand(c *command.Context) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if status.State == client.StatePending {
+			status.CongestedQueues = network.FindCongestedQueues(ctx, status)
+		}
 		if err := printStatus(c, status); err != nil || !*wait {
 			return err
 		}
@@ -135,6 +138,9 @@ func printStatus(c *command.Context, status *client.Status) error {
 		addRow("at", status.At)
 	}
 	addRow("blocked by", string(status.BlockedBy))
+	for _, queue := range status.CongestedQueues {
+		addRow("congested", queue.String())
+	}
 	addRow("expected by", formatTime(status.ExpectedBy))
 	addRow("channel", status.Channel)
 	addRow("digest", status.Digest)

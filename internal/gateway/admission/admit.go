@@ -27,8 +27,7 @@ type Parts struct {
 	Producers *producers.Table
 	Revisions *revisions.Log
 	Witness   *witness.Evidence
-	// PredictPath is source.Source.PredictPath.
-	PredictPath func(client string, send *ir.Send) ir.Path
+	Paths     Paths
 }
 
 // Controller decides which transactions enter a leader's blocks.
@@ -69,6 +68,7 @@ type pendingView struct {
 func (c *Controller) ResetAdmission(pending []statemachine.Block) {
 	c.view = pendingView{
 		links: map[ir.LinkID]*linkAdmission{}, producers: map[string]uint64{}, reports: map[reportKey]*reportLimit{},
+		queues: queueView{charged: map[transactionKey]pathLoads{}, lastCalls: map[callKey]pathLoads{}},
 	}
 	c.parts.Witness.ClearAdmitted()
 	c.ExtendAdmission(pending)

@@ -66,8 +66,10 @@ func (c *Controller) admitClientTransaction(
 	return nil
 }
 
-// FinishClientTransaction removes an applied transaction, which was admitted with work and ended with err, from the view.
-func (c *Controller) FinishClientTransaction(transaction *ir.ClientTransaction, work int, err *ir.Error) {
+// FinishClientTransaction removes an applied transaction, which was admitted with work and ended with response or err,
+// from the view.
+func (c *Controller) FinishClientTransaction(transaction *ir.ClientTransaction, work int, response []byte, err *ir.Error) {
+	c.correctLoads(transaction, response)
 	c.view.clients.pending.Release(transaction.Sender, uint64(work))
 	if len(c.view.producers) == 0 {
 		return

@@ -22,8 +22,10 @@ type linkAdmission struct {
 	cursor         uint64
 	pendingBatches []uint64
 	packetBudget   quota.TokenBucket
-	forgeryBudget  quota.TokenBucket
-	sampler        hopSampler
+	// smallBatchBudget admits batches while packetBudget is in debt.
+	smallBatchBudget quota.TokenBucket
+	forgeryBudget    quota.TokenBucket
+	sampler          hopSampler
 	// delayErr is why the batch with delayedSequence had to wait at its last submission, or nil.
 	delayErr        *ir.Error
 	delayedSequence uint64
@@ -73,7 +75,7 @@ func (c *Controller) checkDelay(delivery *ir.Delivery, link *linkAdmission, now 
 			"rules version 4", delivery.Sequence, c.parts.Block.Registry.FormatLink(id), c.parts.Block.Ledger.Name)
 	}
 	limit := int64(c.parts.Block.Registry.GetProfile(id).Link.RateLimit)
-	if limit > 0 && link.packetBudget.Refill(now, limit, limit) <= 0 {
+	if limit > 0 && link.packetBudget.Refill(now, limit, limit) <= 0 && !link.hasSmallBatchTokens(delivery, limit, now) {
 		return ir.Errorf(ir.CodeRateLimited, "%s accepts %d packets per second", c.parts.Block.Registry.FormatLink(id),
 			limit)
 	}
@@ -83,6 +85,17 @@ func (c *Controller) checkDelay(delivery *ir.Delivery, link *linkAdmission, now 
 			c.parts.Block.Registry.FormatLink(id), forgedSignaturesPerSecond)
 	}
 	return nil
+}
+
+// hasSmallBatchTokens reports whether delivery fits into half of the link's rate limit. The excess of an earlier batch then
+// need not delay it: that is repaid from the other half, while its source makes the responsible client wait.
+func (l *linkAdmission) hasSmallBatchTokens(delivery *ir.Delivery, limit int64, now ir.Time) bool {
+	tokens := l.smallBatchBudget.Refill(now, limit/2, limit/2)
+	if tokens <= 0 {
+		return false
+	}
+	bundle, _ := delivery.DecodeRawBody() // A malformed body costs what decoded of it.
+	return countCharged(&bundle) <= tokens
 }
 
 // checkDelivery drops a repeat by an integer comparison, before any hashing or signature check.
@@ -126,7 +139,11 @@ func (c *Controller) admitDelivery(delivery *ir.Delivery, now ir.Time) (_ statem
 	link := c.getLinkAdmission(delivery.Link)
 	bundle, _ := delivery.DecodeRawBody() // a malformed body costs what decoded of it
 	if c.parts.Block.Registry.GetProfile(delivery.Link).Link.RateLimit > 0 {
-		link.packetBudget.Add(-countCharged(&bundle))
+		cost := countCharged(&bundle)
+		if link.packetBudget.GetTokens() <= 0 {
+			link.smallBatchBudget.Add(-cost)
+		}
+		link.packetBudget.Add(-cost)
 	}
 	c.chargeSampledForgeries(delivery, &bundle, now)
 	c.meterPackets(bundle.Packets, now)

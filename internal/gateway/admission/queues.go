@@ -7,7 +7,15 @@ import (
 	"github.com/fallowmere/hopgate/internal/congestion"
 	"github.com/fallowmere/hopgate/internal/gateway/collections"
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
 )
+
+// Paths is the part of source.Source that admission reads.
+type Paths interface {
+	PredictPath(client string, send *ir.Send) ir.Path
+	FindPath(id ir.MessageID) ir.Path
+	SharesRateLimits() bool
+}
 
 // queueView is the leader's side of congestion control.
 type queueView struct {
@@ -15,12 +23,52 @@ type queueView struct {
 	load   ir.LoadReport
 	// meters has one for each outbound link, and the ledger's under link 0.
 	meters map[ir.LinkID]*congestion.Meter
+	// charged has what the pending transactions were charged under a limit, or for their calls.
+	charged map[transactionKey]pathLoads
+	// lastCalls has the sends of the last applied call of each client and application. They predict those of the next.
+	lastCalls map[callKey]pathLoads
 }
 
-// pathLoad is the sends of one transaction over one path.
+type transactionKey struct {
+	sender   string
+	producer ir.ProducerID
+	sequence uint64
+}
+
+type callKey struct{ sender, application string }
+
+// pathLoad is the messages over one path.
 type pathLoad struct {
 	path        ir.Path
 	count, cost float64
+}
+
+// pathLoads has one element per path, in the order of their first use.
+type pathLoads struct {
+	loads   []pathLoad
+	indices map[ir.Path]int
+}
+
+func (p *pathLoads) addLoad(added pathLoad) {
+	index, isKnown := p.indices[added.path]
+	if !isKnown {
+		if p.indices == nil {
+			p.indices = map[ir.Path]int{}
+		}
+		index, p.indices[added.path], p.loads = len(p.loads), len(p.loads), append(p.loads, pathLoad{path: added.path})
+	}
+	p.loads[index].count += added.count
+	p.loads[index].cost += added.cost
+}
+
+func (p *pathLoads) addLoads(added pathLoads, factor float64) {
+	for _, load := range added.loads {
+		p.addLoad(pathLoad{path: load.path, count: factor * load.count, cost: factor * load.cost})
+	}
+}
+
+func (c *Controller) predictSend(client string, send *ir.Send) pathLoad {
+	return pathLoad{path: c.parts.Paths.PredictPath(client, send), count: 1, cost: congestion.GetCost(len(send.Payload))}
 }
 
 // admitLoads refuses a new transaction whose client is over its rate at a queue ahead, and otherwise counts it. The
@@ -29,71 +77,106 @@ func (c *Controller) admitLoads(transaction *ir.ClientTransaction, now ir.Time) 
 	if !c.parts.Block.HasRulesV4() {
 		return nil
 	}
-	paths := c.listPathLoads(transaction)
-	if limits := &c.view.queues.limits; !limits.IsEmpty() {
-		loads := c.listLoads(paths)
-		if refusal := limits.Check(transaction.Sender, loads, now); refusal != nil {
-			return c.describeRefusal(refusal, transaction)
+	view, client, hasCall := &c.view.queues, transaction.Sender, false
+	var paths pathLoads
+	for _, operation := range transaction.Operations {
+		switch operation := operation.(type) {
+		case *ir.Send:
+			paths.addLoad(c.predictSend(client, operation))
+		case *ir.Call:
+			paths.addLoads(view.lastCalls[callKey{client, operation.Application}], 1)
+			hasCall = true
 		}
-		limits.Charge(transaction.Sender, loads, now)
 	}
-	for _, load := range paths {
+	loads := c.listLoads(paths)
+	if refusal := view.limits.Check(client, loads, now); refusal != nil {
+		return c.describeRefusal(refusal, transaction)
+	}
+	if view.limits.Charge(client, loads, now); len(loads) > 0 || hasCall {
+		view.charged[transactionKey{client, transaction.Producer, transaction.Sequence}] = paths
+	}
+	for _, load := range paths.loads {
 		c.meterCost(c.parts.Block.LedgerID, load.path[0], load.cost, now)
 	}
 	return nil
 }
 
-func (c *Controller) listPathLoads(transaction *ir.ClientTransaction) (paths []pathLoad) {
-	indices := map[ir.Path]int{}
-	for _, operation := range transaction.Operations {
-		send, isSend := operation.(*ir.Send)
-		if !isSend {
-			continue
-		}
-		path := c.parts.PredictPath(transaction.Sender, send)
-		index, isKnown := indices[path]
-		if !isKnown {
-			index, indices[path], paths = len(paths), len(paths), append(paths, pathLoad{path: path})
-		}
-		paths[index].count++
-		paths[index].cost += congestion.GetCost(len(send.Payload))
+// correctLoads replaces the charge of an applied transaction with what it has sent. response is nil after a refusal.
+func (c *Controller) correctLoads(transaction *ir.ClientTransaction, response []byte) {
+	view, client := &c.view.queues, transaction.Sender
+	key := transactionKey{client, transaction.Producer, transaction.Sequence}
+	charged, isCharged := view.charged[key]
+	if !isCharged {
+		return
 	}
-	return paths
+	delete(view.charged, key)
+	decoded, _ := ir.DecodeResponse(response)
+	var difference pathLoads
+	difference.addLoads(charged, -1)
+	for index, result := range decoded.Results {
+		switch operation := transaction.Operations[index].(type) {
+		case *ir.Send:
+			if result.Err == nil {
+				difference.addLoad(c.predictSend(client, operation))
+			}
+		case *ir.Call:
+			var sent pathLoads
+			for _, id := range result.Sent {
+				cost := congestion.GetCost(len(operation.Input) / len(result.Sent))
+				sent.addLoad(pathLoad{path: c.parts.Paths.FindPath(id), count: 1, cost: cost})
+			}
+			if difference.addLoads(sent, 1); result.Err == nil { // Only registered applications get an entry.
+				view.lastCalls[callKey{client, operation.Application}] = sent
+			}
+		}
+	}
+	view.limits.Charge(client, c.listLoads(difference), max(c.view.now, c.parts.Block.Time))
 }
 
-// listLoads returns one Load for each queue on paths, with the mean reach.
-func (c *Controller) listLoads(paths []pathLoad) (loads []congestion.Load) {
+// listLoads returns one Load for each queue on paths that has a limit or a hint, with the mean reach.
+func (c *Controller) listLoads(paths pathLoads) (loads []congestion.Load) {
+	limits, sharesRateLimits := &c.view.queues.limits, c.parts.Paths.SharesRateLimits()
+	if limits.IsEmpty() && !sharesRateLimits {
+		return nil
+	}
 	indices := map[congestion.Queue]int{}
-	for _, load := range paths {
+	addLoad := func(added congestion.Load) {
+		index, isKnown := indices[added.Queue]
+		if !isKnown {
+			indices[added.Queue], loads = len(loads), append(loads, added)
+			return
+		}
+		sum := &loads[index]
+		if sum.Cost > 0 && added.Cost > 0 {
+			sum.Reach += ir.Duration(float64(added.Reach-sum.Reach) * added.Cost / (sum.Cost + added.Cost))
+		}
+		sum.Cost += added.Cost
+	}
+	for _, load := range paths.loads {
 		var reach ir.Duration
-		addLoad := func(kind congestion.Kind, ledger ir.LedgerID, link ir.LinkID) {
-			queue := congestion.Queue{Kind: kind, Ledger: ledger, Link: link}
-			if reach > congestion.MaxReach || !c.view.queues.limits.HasQueue(queue) {
-				return
+		addStage := func(kind congestion.Kind, ledger ir.LedgerID, link ir.LinkID, duration ir.Duration) {
+			if queue := (congestion.Queue{Kind: kind, Ledger: ledger, Link: link}); reach <= congestion.MaxReach && limits.HasQueue(queue) {
+				addLoad(congestion.Load{Queue: queue, Cost: load.cost, Reach: reach})
 			}
-			index, isKnown := indices[queue]
-			if !isKnown {
-				index, indices[queue], loads = len(loads), len(loads), append(loads, congestion.Load{Queue: queue})
-			}
-			sum := &loads[index]
-			sum.Cost += load.cost
-			sum.Reach += ir.Duration(float64(reach-sum.Reach) * load.cost / sum.Cost)
+			reach += duration
 		}
-		addLedger := func(ledger ir.LedgerID, finalityDelay ir.Duration) {
-			addLoad(congestion.KindCommit, ledger, 0)
-			reach += finalityDelay
-			addLoad(congestion.KindApply, ledger, 0)
+		addLedger := func(ledger *registry.Ledger) {
+			addStage(congestion.KindCommit, ledger.ID, 0, ledger.FinalityDelay)
+			addStage(congestion.KindApply, ledger.ID, 0, 0)
 		}
-		addLedger(c.parts.Block.LedgerID, c.parts.Block.Ledger.FinalityDelay)
+		addLedger(c.parts.Block.Ledger)
 		for _, link := range load.path.Links() {
 			profile := c.parts.Block.Registry.GetProfile(link)
 			if profile == nil {
 				break
 			}
-			addLoad(congestion.KindClaim, profile.From.ID, link)
-			reach += profile.Link.ChallengeWindow
-			addLoad(congestion.KindLink, profile.From.ID, link)
-			addLedger(profile.To.ID, profile.To.FinalityDelay)
+			if sharesRateLimits && profile.Link.RateLimit > 0 {
+				queue := congestion.Queue{Kind: congestion.KindRateLimit, Ledger: profile.From.ID, Link: link}
+				addLoad(congestion.Load{Queue: queue, Cost: load.count, RateLimit: profile.Link.RateLimit})
+			}
+			addStage(congestion.KindClaim, profile.From.ID, link, profile.Link.ChallengeWindow)
+			addStage(congestion.KindLink, profile.From.ID, link, 0)
+			addLedger(profile.To)
 		}
 	}
 	return loads
@@ -101,9 +184,12 @@ func (c *Controller) listLoads(paths []pathLoad) (loads []congestion.Load) {
 
 func (c *Controller) describeRefusal(refusal *congestion.Refusal, transaction *ir.ClientTransaction) *ir.Error {
 	current := c.parts.Block.Registry
-	cause := fmt.Sprintf("%s is %d ms late", refusal.Format(current), refusal.Delay)
-	err := ir.Errorf(ir.CodeOverloaded, "%s, and %q has used its share; retry after %d ms", cause, transaction.Sender,
-		refusal.RetryAfter)
+	code, cause := ir.CodeOverloaded, fmt.Sprintf("%s is congested and %d ms late", refusal.Format(current), refusal.Delay)
+	if refusal.Kind == congestion.KindRateLimit {
+		code, cause = ir.CodeRateLimited, fmt.Sprintf("%s accepts %d packets per second", current.FormatLink(refusal.Link),
+			current.GetProfile(refusal.Link).Link.RateLimit)
+	}
+	err := ir.Errorf(code, "%s, and %q has used its share; retry after %d ms", cause, transaction.Sender, refusal.RetryAfter)
 	err.RetryAfter = refusal.RetryAfter
 	err.RetryRate = uint32(min(math.Ceil(refusal.Rate/refusal.Cost*float64(len(transaction.Operations))), math.MaxUint32))
 	return err

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/event"
+	"github.com/fallowmere/hopgate/internal/congestion"
 	"github.com/fallowmere/hopgate/internal/gateway"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/statemachine"
@@ -28,6 +29,8 @@ type Ledger struct {
 	HasRulesV1 bool
 	// HasInterimBlocks marks the new blocks in which every transaction has no output as interim.
 	HasInterimBlocks bool
+	// IgnoresLimits makes the leader admit sends whatever a link's rate limit, so that the link gets a backlog.
+	IgnoresLimits bool
 	// OnEvent, if set, is called for each final event.
 	OnEvent func(*event.Event)
 	// OnBlock, if set, is called for each final block with its result.
@@ -82,6 +85,9 @@ func (l *Ledger) OpenEmpty(started *registry.Registry) *gateway.Gateway {
 // Submit offers a transaction for the next block and returns the refusal at admission. Otherwise
 // done, unless nil, gets the final response.
 func (l *Ledger) Submit(transaction []byte, done func(ir.Response)) *ir.Error {
+	if l.IgnoresLimits {
+		*l.GetLimits() = congestion.Table{}
+	}
 	admission := l.Admit(transaction, l.network.Now)
 	if admission.Err != nil {
 		done = nil

@@ -48,7 +48,7 @@ func (r *linkRecord) hasFault() bool {
 // counts: no leader withdraws a report without a fault, so its Delay would apply to every later fault of the link.
 func (r *linkRecord) getDelay() (delay ir.Duration) {
 	for _, report := range r.Reports {
-		if report.Fault == ir.LinkSlow {
+		if report.Fault == ir.LinkSlow || report.Fault == ir.LinkLimited {
 			delay = max(delay, report.Delay)
 		}
 	}

@@ -2,6 +2,7 @@ package source
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/fallowmere/hopgate/internal/gateway/backlog"
 	"github.com/fallowmere/hopgate/internal/routing"
@@ -13,6 +14,31 @@ import (
 type pathCache struct {
 	registry *registry.Registry
 	paths    map[ir.Stream]ir.Path
+	// sharesRateLimits is the result of SharesRateLimits.
+	sharesRateLimits bool
+}
+
+func (s *Source) getPathCache() *pathCache {
+	if current := s.block.Registry; s.predictions.registry != current {
+		hasRateLimit := slices.ContainsFunc(current.Records().Links, func(link registry.Link) bool { return link.RateLimit > 0 })
+		s.predictions = pathCache{
+			registry: current, paths: map[ir.Stream]ir.Path{}, sharesRateLimits: hasRateLimit && countWriters(current) > 1,
+		}
+	}
+	return &s.predictions
+}
+
+// SharesRateLimits reports whether a link has a rate limit at which one client's backlog could hold back another client.
+func (s *Source) SharesRateLimits() bool { return s.getPathCache().sharesRateLimits }
+
+// FindPath returns the path that new messages of the group of id take, or the zero path if id is settled.
+func (s *Source) FindPath(id ir.MessageID) ir.Path {
+	if stream := s.outStreams.Get(id.Stream); stream != nil {
+		if g := stream.findGroup(id.Sequence); g.Group != nil {
+			return g.Route.Path
+		}
+	}
+	return ir.Path{}
 }
 
 // PredictPath returns the path that client's send would take now, or the zero path if there is none. It is for a leader's
@@ -34,18 +60,16 @@ func (s *Source) PredictPath(client string, send *ir.Send) ir.Path {
 	if current.GetApplication(id.Application) == nil || current.GetLedger(id.Destination) == nil {
 		return ir.Path{}
 	}
-	if s.predictions.registry != current {
-		s.predictions = pathCache{registry: current, paths: map[ir.Stream]ir.Path{}}
-	}
+	cache := s.getPathCache()
 	isDefault := key.IsEqual(&backlog.Key{Owner: client, Sender: client, TimeoutClass: key.TimeoutClass})
-	if path, isKnown := s.predictions.paths[id]; isKnown && isDefault {
+	if path, isKnown := cache.paths[id]; isKnown && isDefault {
 		return path
 	}
 	request := key.NewRouteRequest(s.block, id)
 	request.CountSteps = nil
 	route, _ := routing.FindPreferred(current, request) // Apply reports the error.
 	if isDefault {
-		s.predictions.paths[id] = route.Path
+		cache.paths[id] = route.Path
 	}
 	return route.Path
 }

@@ -3991,9 +3991,11 @@ type GetReplicaStatusResponse struct {
 	// Set until the replica has proved that its disk is current.
 	Recovering bool `protobuf:"varint,4,opt,name=recovering,proto3" json:"recovering,omitempty"`
 	// How long the oldest block that is not applied has been final.
-	ApplyLagMs    uint32 `protobuf:"varint,5,opt,name=apply_lag_ms,json=applyLagMs,proto3" json:"apply_lag_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ApplyLagMs uint32 `protobuf:"varint,5,opt,name=apply_lag_ms,json=applyLagMs,proto3" json:"apply_lag_ms,omitempty"`
+	// On a leader: the queues anywhere in the network that are late, or for which it refuses sends.
+	CongestedQueues []*CongestedQueue `protobuf:"bytes,6,rep,name=congested_queues,json=congestedQueues,proto3" json:"congested_queues,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetReplicaStatusResponse) Reset() {
@@ -4059,6 +4061,13 @@ func (x *GetReplicaStatusResponse) GetApplyLagMs() uint32 {
 		return x.ApplyLagMs
 	}
 	return 0
+}
+
+func (x *GetReplicaStatusResponse) GetCongestedQueues() []*CongestedQueue {
+	if x != nil {
+		return x.CongestedQueues
+	}
+	return nil
 }
 
 var File_hopgate_v1_ledger_proto protoreflect.FileDescriptor
@@ -4344,7 +4353,7 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\rrules_version\x18\x05 \x01(\rR\frulesVersion\x12\x1d\n" +
 	"\n" +
 	"fence_term\x18\x06 \x01(\x04R\tfenceTerm\"\x19\n" +
-	"\x17GetReplicaStatusRequest\"\xa9\x01\n" +
+	"\x17GetReplicaStatusRequest\"\xf0\x01\n" +
 	"\x18GetReplicaStatusResponse\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x16\n" +
@@ -4353,7 +4362,8 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"recovering\x18\x04 \x01(\bR\n" +
 	"recovering\x12 \n" +
 	"\fapply_lag_ms\x18\x05 \x01(\rR\n" +
-	"applyLagMs*;\n" +
+	"applyLagMs\x12E\n" +
+	"\x10congested_queues\x18\x06 \x03(\v2\x1a.hopgate.v1.CongestedQueueR\x0fcongestedQueues*;\n" +
 	"\x03Log\x12\x13\n" +
 	"\x0fLOG_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -4486,6 +4496,7 @@ var file_hopgate_v1_ledger_proto_goTypes = []any{
 	(*DeferredStream)(nil),                 // 80: hopgate.v1.DeferredStream
 	(*AvoidedLink)(nil),                    // 81: hopgate.v1.AvoidedLink
 	(*InboxGroup)(nil),                     // 82: hopgate.v1.InboxGroup
+	(*CongestedQueue)(nil),                 // 83: hopgate.v1.CongestedQueue
 }
 var file_hopgate_v1_ledger_proto_depIdxs = []int32{
 	64, // 0: hopgate.v1.SubmitResponse.results:type_name -> hopgate.v1.OperationResult
@@ -4540,65 +4551,66 @@ var file_hopgate_v1_ledger_proto_depIdxs = []int32{
 	67, // 49: hopgate.v1.ArchiveState.oldest_time:type_name -> google.protobuf.Timestamp
 	67, // 50: hopgate.v1.Restore.time:type_name -> google.protobuf.Timestamp
 	58, // 51: hopgate.v1.Restore.unknown_ranges:type_name -> hopgate.v1.SequenceRange
-	1,  // 52: hopgate.v1.LedgerService.Submit:input_type -> hopgate.v1.SubmitRequest
-	3,  // 53: hopgate.v1.LedgerService.SubmitStream:input_type -> hopgate.v1.SubmitStreamRequest
-	5,  // 54: hopgate.v1.LedgerService.GetSourceStatus:input_type -> hopgate.v1.GetSourceStatusRequest
-	7,  // 55: hopgate.v1.LedgerService.GetSettlements:input_type -> hopgate.v1.GetSettlementsRequest
-	10, // 56: hopgate.v1.LedgerService.GetDestinationStatus:input_type -> hopgate.v1.GetDestinationStatusRequest
-	12, // 57: hopgate.v1.LedgerService.GetDestinationStatuses:input_type -> hopgate.v1.GetDestinationStatusesRequest
-	14, // 58: hopgate.v1.LedgerService.FindArrival:input_type -> hopgate.v1.FindArrivalRequest
-	16, // 59: hopgate.v1.LedgerService.ListArrivals:input_type -> hopgate.v1.ListArrivalsRequest
-	19, // 60: hopgate.v1.LedgerService.ListUnsettled:input_type -> hopgate.v1.ListUnsettledRequest
-	21, // 61: hopgate.v1.LedgerService.ListMessages:input_type -> hopgate.v1.ListMessagesRequest
-	25, // 62: hopgate.v1.LedgerService.GetKeyResult:input_type -> hopgate.v1.GetKeyResultRequest
-	28, // 63: hopgate.v1.LedgerService.ListOutcomes:input_type -> hopgate.v1.ListOutcomesRequest
-	30, // 64: hopgate.v1.LedgerService.FollowOutcomes:input_type -> hopgate.v1.FollowOutcomesRequest
-	32, // 65: hopgate.v1.LedgerService.FollowSequences:input_type -> hopgate.v1.FollowSequencesRequest
-	34, // 66: hopgate.v1.LedgerService.GetProof:input_type -> hopgate.v1.GetProofRequest
-	36, // 67: hopgate.v1.LedgerService.CertifyHistory:input_type -> hopgate.v1.CertifyHistoryRequest
-	38, // 68: hopgate.v1.LedgerService.ListRefusals:input_type -> hopgate.v1.ListRefusalsRequest
-	40, // 69: hopgate.v1.LedgerService.Query:input_type -> hopgate.v1.QueryRequest
-	42, // 70: hopgate.v1.LedgerService.FollowQuery:input_type -> hopgate.v1.FollowQueryRequest
-	44, // 71: hopgate.v1.LedgerService.ReadInbox:input_type -> hopgate.v1.ReadInboxRequest
-	46, // 72: hopgate.v1.LedgerService.FollowInbox:input_type -> hopgate.v1.FollowInboxRequest
-	48, // 73: hopgate.v1.LedgerService.GetLogBounds:input_type -> hopgate.v1.GetLogBoundsRequest
-	50, // 74: hopgate.v1.LedgerService.FollowLog:input_type -> hopgate.v1.FollowLogRequest
-	52, // 75: hopgate.v1.LedgerService.GetOverview:input_type -> hopgate.v1.GetOverviewRequest
-	54, // 76: hopgate.v1.LedgerService.ListChannels:input_type -> hopgate.v1.ListChannelsRequest
-	59, // 77: hopgate.v1.LedgerService.ListRevisions:input_type -> hopgate.v1.ListRevisionsRequest
-	61, // 78: hopgate.v1.LedgerService.GetReplicaStatus:input_type -> hopgate.v1.GetReplicaStatusRequest
-	2,  // 79: hopgate.v1.LedgerService.Submit:output_type -> hopgate.v1.SubmitResponse
-	4,  // 80: hopgate.v1.LedgerService.SubmitStream:output_type -> hopgate.v1.SubmitStreamResponse
-	6,  // 81: hopgate.v1.LedgerService.GetSourceStatus:output_type -> hopgate.v1.GetSourceStatusResponse
-	9,  // 82: hopgate.v1.LedgerService.GetSettlements:output_type -> hopgate.v1.GetSettlementsResponse
-	11, // 83: hopgate.v1.LedgerService.GetDestinationStatus:output_type -> hopgate.v1.GetDestinationStatusResponse
-	13, // 84: hopgate.v1.LedgerService.GetDestinationStatuses:output_type -> hopgate.v1.GetDestinationStatusesResponse
-	15, // 85: hopgate.v1.LedgerService.FindArrival:output_type -> hopgate.v1.FindArrivalResponse
-	18, // 86: hopgate.v1.LedgerService.ListArrivals:output_type -> hopgate.v1.ListArrivalsResponse
-	20, // 87: hopgate.v1.LedgerService.ListUnsettled:output_type -> hopgate.v1.ListUnsettledResponse
-	24, // 88: hopgate.v1.LedgerService.ListMessages:output_type -> hopgate.v1.ListMessagesResponse
-	26, // 89: hopgate.v1.LedgerService.GetKeyResult:output_type -> hopgate.v1.GetKeyResultResponse
-	29, // 90: hopgate.v1.LedgerService.ListOutcomes:output_type -> hopgate.v1.ListOutcomesResponse
-	31, // 91: hopgate.v1.LedgerService.FollowOutcomes:output_type -> hopgate.v1.FollowOutcomesResponse
-	33, // 92: hopgate.v1.LedgerService.FollowSequences:output_type -> hopgate.v1.FollowSequencesResponse
-	35, // 93: hopgate.v1.LedgerService.GetProof:output_type -> hopgate.v1.GetProofResponse
-	37, // 94: hopgate.v1.LedgerService.CertifyHistory:output_type -> hopgate.v1.CertifyHistoryResponse
-	39, // 95: hopgate.v1.LedgerService.ListRefusals:output_type -> hopgate.v1.ListRefusalsResponse
-	41, // 96: hopgate.v1.LedgerService.Query:output_type -> hopgate.v1.QueryResponse
-	43, // 97: hopgate.v1.LedgerService.FollowQuery:output_type -> hopgate.v1.FollowQueryResponse
-	45, // 98: hopgate.v1.LedgerService.ReadInbox:output_type -> hopgate.v1.ReadInboxResponse
-	47, // 99: hopgate.v1.LedgerService.FollowInbox:output_type -> hopgate.v1.FollowInboxResponse
-	49, // 100: hopgate.v1.LedgerService.GetLogBounds:output_type -> hopgate.v1.GetLogBoundsResponse
-	51, // 101: hopgate.v1.LedgerService.FollowLog:output_type -> hopgate.v1.FollowLogResponse
-	53, // 102: hopgate.v1.LedgerService.GetOverview:output_type -> hopgate.v1.GetOverviewResponse
-	55, // 103: hopgate.v1.LedgerService.ListChannels:output_type -> hopgate.v1.ListChannelsResponse
-	60, // 104: hopgate.v1.LedgerService.ListRevisions:output_type -> hopgate.v1.ListRevisionsResponse
-	62, // 105: hopgate.v1.LedgerService.GetReplicaStatus:output_type -> hopgate.v1.GetReplicaStatusResponse
-	79, // [79:106] is the sub-list for method output_type
-	52, // [52:79] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	83, // 52: hopgate.v1.GetReplicaStatusResponse.congested_queues:type_name -> hopgate.v1.CongestedQueue
+	1,  // 53: hopgate.v1.LedgerService.Submit:input_type -> hopgate.v1.SubmitRequest
+	3,  // 54: hopgate.v1.LedgerService.SubmitStream:input_type -> hopgate.v1.SubmitStreamRequest
+	5,  // 55: hopgate.v1.LedgerService.GetSourceStatus:input_type -> hopgate.v1.GetSourceStatusRequest
+	7,  // 56: hopgate.v1.LedgerService.GetSettlements:input_type -> hopgate.v1.GetSettlementsRequest
+	10, // 57: hopgate.v1.LedgerService.GetDestinationStatus:input_type -> hopgate.v1.GetDestinationStatusRequest
+	12, // 58: hopgate.v1.LedgerService.GetDestinationStatuses:input_type -> hopgate.v1.GetDestinationStatusesRequest
+	14, // 59: hopgate.v1.LedgerService.FindArrival:input_type -> hopgate.v1.FindArrivalRequest
+	16, // 60: hopgate.v1.LedgerService.ListArrivals:input_type -> hopgate.v1.ListArrivalsRequest
+	19, // 61: hopgate.v1.LedgerService.ListUnsettled:input_type -> hopgate.v1.ListUnsettledRequest
+	21, // 62: hopgate.v1.LedgerService.ListMessages:input_type -> hopgate.v1.ListMessagesRequest
+	25, // 63: hopgate.v1.LedgerService.GetKeyResult:input_type -> hopgate.v1.GetKeyResultRequest
+	28, // 64: hopgate.v1.LedgerService.ListOutcomes:input_type -> hopgate.v1.ListOutcomesRequest
+	30, // 65: hopgate.v1.LedgerService.FollowOutcomes:input_type -> hopgate.v1.FollowOutcomesRequest
+	32, // 66: hopgate.v1.LedgerService.FollowSequences:input_type -> hopgate.v1.FollowSequencesRequest
+	34, // 67: hopgate.v1.LedgerService.GetProof:input_type -> hopgate.v1.GetProofRequest
+	36, // 68: hopgate.v1.LedgerService.CertifyHistory:input_type -> hopgate.v1.CertifyHistoryRequest
+	38, // 69: hopgate.v1.LedgerService.ListRefusals:input_type -> hopgate.v1.ListRefusalsRequest
+	40, // 70: hopgate.v1.LedgerService.Query:input_type -> hopgate.v1.QueryRequest
+	42, // 71: hopgate.v1.LedgerService.FollowQuery:input_type -> hopgate.v1.FollowQueryRequest
+	44, // 72: hopgate.v1.LedgerService.ReadInbox:input_type -> hopgate.v1.ReadInboxRequest
+	46, // 73: hopgate.v1.LedgerService.FollowInbox:input_type -> hopgate.v1.FollowInboxRequest
+	48, // 74: hopgate.v1.LedgerService.GetLogBounds:input_type -> hopgate.v1.GetLogBoundsRequest
+	50, // 75: hopgate.v1.LedgerService.FollowLog:input_type -> hopgate.v1.FollowLogRequest
+	52, // 76: hopgate.v1.LedgerService.GetOverview:input_type -> hopgate.v1.GetOverviewRequest
+	54, // 77: hopgate.v1.LedgerService.ListChannels:input_type -> hopgate.v1.ListChannelsRequest
+	59, // 78: hopgate.v1.LedgerService.ListRevisions:input_type -> hopgate.v1.ListRevisionsRequest
+	61, // 79: hopgate.v1.LedgerService.GetReplicaStatus:input_type -> hopgate.v1.GetReplicaStatusRequest
+	2,  // 80: hopgate.v1.LedgerService.Submit:output_type -> hopgate.v1.SubmitResponse
+	4,  // 81: hopgate.v1.LedgerService.SubmitStream:output_type -> hopgate.v1.SubmitStreamResponse
+	6,  // 82: hopgate.v1.LedgerService.GetSourceStatus:output_type -> hopgate.v1.GetSourceStatusResponse
+	9,  // 83: hopgate.v1.LedgerService.GetSettlements:output_type -> hopgate.v1.GetSettlementsResponse
+	11, // 84: hopgate.v1.LedgerService.GetDestinationStatus:output_type -> hopgate.v1.GetDestinationStatusResponse
+	13, // 85: hopgate.v1.LedgerService.GetDestinationStatuses:output_type -> hopgate.v1.GetDestinationStatusesResponse
+	15, // 86: hopgate.v1.LedgerService.FindArrival:output_type -> hopgate.v1.FindArrivalResponse
+	18, // 87: hopgate.v1.LedgerService.ListArrivals:output_type -> hopgate.v1.ListArrivalsResponse
+	20, // 88: hopgate.v1.LedgerService.ListUnsettled:output_type -> hopgate.v1.ListUnsettledResponse
+	24, // 89: hopgate.v1.LedgerService.ListMessages:output_type -> hopgate.v1.ListMessagesResponse
+	26, // 90: hopgate.v1.LedgerService.GetKeyResult:output_type -> hopgate.v1.GetKeyResultResponse
+	29, // 91: hopgate.v1.LedgerService.ListOutcomes:output_type -> hopgate.v1.ListOutcomesResponse
+	31, // 92: hopgate.v1.LedgerService.FollowOutcomes:output_type -> hopgate.v1.FollowOutcomesResponse
+	33, // 93: hopgate.v1.LedgerService.FollowSequences:output_type -> hopgate.v1.FollowSequencesResponse
+	35, // 94: hopgate.v1.LedgerService.GetProof:output_type -> hopgate.v1.GetProofResponse
+	37, // 95: hopgate.v1.LedgerService.CertifyHistory:output_type -> hopgate.v1.CertifyHistoryResponse
+	39, // 96: hopgate.v1.LedgerService.ListRefusals:output_type -> hopgate.v1.ListRefusalsResponse
+	41, // 97: hopgate.v1.LedgerService.Query:output_type -> hopgate.v1.QueryResponse
+	43, // 98: hopgate.v1.LedgerService.FollowQuery:output_type -> hopgate.v1.FollowQueryResponse
+	45, // 99: hopgate.v1.LedgerService.ReadInbox:output_type -> hopgate.v1.ReadInboxResponse
+	47, // 100: hopgate.v1.LedgerService.FollowInbox:output_type -> hopgate.v1.FollowInboxResponse
+	49, // 101: hopgate.v1.LedgerService.GetLogBounds:output_type -> hopgate.v1.GetLogBoundsResponse
+	51, // 102: hopgate.v1.LedgerService.FollowLog:output_type -> hopgate.v1.FollowLogResponse
+	53, // 103: hopgate.v1.LedgerService.GetOverview:output_type -> hopgate.v1.GetOverviewResponse
+	55, // 104: hopgate.v1.LedgerService.ListChannels:output_type -> hopgate.v1.ListChannelsResponse
+	60, // 105: hopgate.v1.LedgerService.ListRevisions:output_type -> hopgate.v1.ListRevisionsResponse
+	62, // 106: hopgate.v1.LedgerService.GetReplicaStatus:output_type -> hopgate.v1.GetReplicaStatusResponse
+	80, // [80:107] is the sub-list for method output_type
+	53, // [53:80] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_hopgate_v1_ledger_proto_init() }

@@ -1164,9 +1164,10 @@ func (x *OutboundLink) GetStalled() bool {
 type AvoidedLink struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Link  *Link                  `protobuf:"bytes,1,opt,name=link,proto3" json:"link,omitempty"`
-	// "unreachable", "stalled" or "slow" as reported, or "timeout" if the source's own acknowledgements are overdue.
+	// "unreachable", "stalled" or "slow" as reported, "timeout" if the source's own acknowledgements are overdue, or "limited"
+	// if the source refuses sends for it.
 	Cause string `protobuf:"bytes,2,opt,name=cause,proto3" json:"cause,omitempty"`
-	// The ledger at one end of the link that has reported the cause, and when. Both are absent for "timeout".
+	// The ledger at one end of the link that has reported the cause, and when. Both are absent for "timeout", and the ledger for "limited".
 	Reporter string                 `protobuf:"bytes,3,opt,name=reporter,proto3" json:"reporter,omitempty"`
 	Since    *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=since,proto3" json:"since,omitempty"`
 	// What a slow link adds to its floor, within a factor of two. 0 once it has caught up.
@@ -1240,6 +1241,87 @@ func (x *AvoidedLink) GetDelayMs() uint64 {
 	return 0
 }
 
+// CongestedQueue is what a source's leader knows of one queue of a ledger or of a link.
+type CongestedQueue struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "commit" or "apply" of a ledger, or "claim", "relay" or "rate_limit" of a link.
+	Stage string `protobuf:"bytes,1,opt,name=stage,proto3" json:"stage,omitempty"`
+	// The ledger, or the sender of the link.
+	Ledger  string `protobuf:"bytes,2,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	Link    *Link  `protobuf:"bytes,3,opt,name=link,proto3" json:"link,omitempty"`
+	DelayMs uint64 `protobuf:"varint,4,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
+	// The messages per second that the source admits towards the queue, or 0 while it refuses none. Except for "rate_limit", each
+	// KiB of payload counts as one more message.
+	Limit         uint64 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CongestedQueue) Reset() {
+	*x = CongestedQueue{}
+	mi := &file_hopgate_v1_types_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CongestedQueue) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CongestedQueue) ProtoMessage() {}
+
+func (x *CongestedQueue) ProtoReflect() protoreflect.Message {
+	mi := &file_hopgate_v1_types_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CongestedQueue.ProtoReflect.Descriptor instead.
+func (*CongestedQueue) Descriptor() ([]byte, []int) {
+	return file_hopgate_v1_types_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *CongestedQueue) GetStage() string {
+	if x != nil {
+		return x.Stage
+	}
+	return ""
+}
+
+func (x *CongestedQueue) GetLedger() string {
+	if x != nil {
+		return x.Ledger
+	}
+	return ""
+}
+
+func (x *CongestedQueue) GetLink() *Link {
+	if x != nil {
+		return x.Link
+	}
+	return nil
+}
+
+func (x *CongestedQueue) GetDelayMs() uint64 {
+	if x != nil {
+		return x.DelayMs
+	}
+	return 0
+}
+
+func (x *CongestedQueue) GetLimit() uint64 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
 // InboundLink is the receiver's side of a link.
 type InboundLink struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1259,7 +1341,7 @@ type InboundLink struct {
 
 func (x *InboundLink) Reset() {
 	*x = InboundLink{}
-	mi := &file_hopgate_v1_types_proto_msgTypes[13]
+	mi := &file_hopgate_v1_types_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1353,7 @@ func (x *InboundLink) String() string {
 func (*InboundLink) ProtoMessage() {}
 
 func (x *InboundLink) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_types_proto_msgTypes[13]
+	mi := &file_hopgate_v1_types_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1366,7 @@ func (x *InboundLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InboundLink.ProtoReflect.Descriptor instead.
 func (*InboundLink) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_types_proto_rawDescGZIP(), []int{13}
+	return file_hopgate_v1_types_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *InboundLink) GetLink() *Link {
@@ -1363,7 +1445,7 @@ type Stream struct {
 
 func (x *Stream) Reset() {
 	*x = Stream{}
-	mi := &file_hopgate_v1_types_proto_msgTypes[14]
+	mi := &file_hopgate_v1_types_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1375,7 +1457,7 @@ func (x *Stream) String() string {
 func (*Stream) ProtoMessage() {}
 
 func (x *Stream) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_types_proto_msgTypes[14]
+	mi := &file_hopgate_v1_types_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1388,7 +1470,7 @@ func (x *Stream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stream.ProtoReflect.Descriptor instead.
 func (*Stream) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_types_proto_rawDescGZIP(), []int{14}
+	return file_hopgate_v1_types_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Stream) GetDestination() string {
@@ -1466,7 +1548,7 @@ type StalledChannel struct {
 
 func (x *StalledChannel) Reset() {
 	*x = StalledChannel{}
-	mi := &file_hopgate_v1_types_proto_msgTypes[15]
+	mi := &file_hopgate_v1_types_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1478,7 +1560,7 @@ func (x *StalledChannel) String() string {
 func (*StalledChannel) ProtoMessage() {}
 
 func (x *StalledChannel) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_types_proto_msgTypes[15]
+	mi := &file_hopgate_v1_types_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1491,7 +1573,7 @@ func (x *StalledChannel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StalledChannel.ProtoReflect.Descriptor instead.
 func (*StalledChannel) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_types_proto_rawDescGZIP(), []int{15}
+	return file_hopgate_v1_types_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StalledChannel) GetSource() string {
@@ -1566,7 +1648,7 @@ type ClosedChannel struct {
 
 func (x *ClosedChannel) Reset() {
 	*x = ClosedChannel{}
-	mi := &file_hopgate_v1_types_proto_msgTypes[16]
+	mi := &file_hopgate_v1_types_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1660,7 @@ func (x *ClosedChannel) String() string {
 func (*ClosedChannel) ProtoMessage() {}
 
 func (x *ClosedChannel) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_types_proto_msgTypes[16]
+	mi := &file_hopgate_v1_types_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1673,7 @@ func (x *ClosedChannel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClosedChannel.ProtoReflect.Descriptor instead.
 func (*ClosedChannel) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_types_proto_rawDescGZIP(), []int{16}
+	return file_hopgate_v1_types_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ClosedChannel) GetDestination() string {
@@ -1654,7 +1736,7 @@ type ApplicationState struct {
 
 func (x *ApplicationState) Reset() {
 	*x = ApplicationState{}
-	mi := &file_hopgate_v1_types_proto_msgTypes[17]
+	mi := &file_hopgate_v1_types_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1666,7 +1748,7 @@ func (x *ApplicationState) String() string {
 func (*ApplicationState) ProtoMessage() {}
 
 func (x *ApplicationState) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_types_proto_msgTypes[17]
+	mi := &file_hopgate_v1_types_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1679,7 +1761,7 @@ func (x *ApplicationState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplicationState.ProtoReflect.Descriptor instead.
 func (*ApplicationState) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_types_proto_rawDescGZIP(), []int{17}
+	return file_hopgate_v1_types_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ApplicationState) GetName() string {
@@ -1772,7 +1854,7 @@ type DeferredStream struct {
 
 func (x *DeferredStream) Reset() {
 	*x = DeferredStream{}
-	mi := &file_hopgate_v1_types_proto_msgTypes[18]
+	mi := &file_hopgate_v1_types_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1866,7 @@ func (x *DeferredStream) String() string {
 func (*DeferredStream) ProtoMessage() {}
 
 func (x *DeferredStream) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_types_proto_msgTypes[18]
+	mi := &file_hopgate_v1_types_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +1879,7 @@ func (x *DeferredStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeferredStream.ProtoReflect.Descriptor instead.
 func (*DeferredStream) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_types_proto_rawDescGZIP(), []int{18}
+	return file_hopgate_v1_types_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DeferredStream) GetSource() string {
@@ -1948,7 +2030,13 @@ const file_hopgate_v1_types_proto_rawDesc = "" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x1a\n" +
 	"\breporter\x18\x03 \x01(\tR\breporter\x120\n" +
 	"\x05since\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x12\x19\n" +
-	"\bdelay_ms\x18\x05 \x01(\x04R\adelayMs\"\xb8\x03\n" +
+	"\bdelay_ms\x18\x05 \x01(\x04R\adelayMs\"\x95\x01\n" +
+	"\x0eCongestedQueue\x12\x14\n" +
+	"\x05stage\x18\x01 \x01(\tR\x05stage\x12\x16\n" +
+	"\x06ledger\x18\x02 \x01(\tR\x06ledger\x12$\n" +
+	"\x04link\x18\x03 \x01(\v2\x10.hopgate.v1.LinkR\x04link\x12\x19\n" +
+	"\bdelay_ms\x18\x04 \x01(\x04R\adelayMs\x12\x14\n" +
+	"\x05limit\x18\x05 \x01(\x04R\x05limit\"\xb8\x03\n" +
 	"\vInboundLink\x12$\n" +
 	"\x04link\x18\x01 \x01(\v2\x10.hopgate.v1.LinkR\x04link\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12;\n" +
@@ -2019,7 +2107,7 @@ func file_hopgate_v1_types_proto_rawDescGZIP() []byte {
 	return file_hopgate_v1_types_proto_rawDescData
 }
 
-var file_hopgate_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_hopgate_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_hopgate_v1_types_proto_goTypes = []any{
 	(*Error)(nil),                 // 0: hopgate.v1.Error
 	(*Link)(nil),                  // 1: hopgate.v1.Link
@@ -2034,51 +2122,53 @@ var file_hopgate_v1_types_proto_goTypes = []any{
 	(*Totals)(nil),                // 10: hopgate.v1.Totals
 	(*OutboundLink)(nil),          // 11: hopgate.v1.OutboundLink
 	(*AvoidedLink)(nil),           // 12: hopgate.v1.AvoidedLink
-	(*InboundLink)(nil),           // 13: hopgate.v1.InboundLink
-	(*Stream)(nil),                // 14: hopgate.v1.Stream
-	(*StalledChannel)(nil),        // 15: hopgate.v1.StalledChannel
-	(*ClosedChannel)(nil),         // 16: hopgate.v1.ClosedChannel
-	(*ApplicationState)(nil),      // 17: hopgate.v1.ApplicationState
-	(*DeferredStream)(nil),        // 18: hopgate.v1.DeferredStream
-	nil,                           // 19: hopgate.v1.InboundLink.CountersEntry
-	(*timestamppb.Timestamp)(nil), // 20: google.protobuf.Timestamp
+	(*CongestedQueue)(nil),        // 13: hopgate.v1.CongestedQueue
+	(*InboundLink)(nil),           // 14: hopgate.v1.InboundLink
+	(*Stream)(nil),                // 15: hopgate.v1.Stream
+	(*StalledChannel)(nil),        // 16: hopgate.v1.StalledChannel
+	(*ClosedChannel)(nil),         // 17: hopgate.v1.ClosedChannel
+	(*ApplicationState)(nil),      // 18: hopgate.v1.ApplicationState
+	(*DeferredStream)(nil),        // 19: hopgate.v1.DeferredStream
+	nil,                           // 20: hopgate.v1.InboundLink.CountersEntry
+	(*timestamppb.Timestamp)(nil), // 21: google.protobuf.Timestamp
 }
 var file_hopgate_v1_types_proto_depIdxs = []int32{
 	1,  // 0: hopgate.v1.Hop.link:type_name -> hopgate.v1.Link
-	20, // 1: hopgate.v1.Hop.sent_at:type_name -> google.protobuf.Timestamp
-	20, // 2: hopgate.v1.Hop.received_at:type_name -> google.protobuf.Timestamp
+	21, // 1: hopgate.v1.Hop.sent_at:type_name -> google.protobuf.Timestamp
+	21, // 2: hopgate.v1.Hop.received_at:type_name -> google.protobuf.Timestamp
 	1,  // 3: hopgate.v1.Attempt.path:type_name -> hopgate.v1.Link
-	20, // 4: hopgate.v1.Attempt.time:type_name -> google.protobuf.Timestamp
-	20, // 5: hopgate.v1.Attempt.expected_by:type_name -> google.protobuf.Timestamp
-	20, // 6: hopgate.v1.Header.deadline:type_name -> google.protobuf.Timestamp
+	21, // 4: hopgate.v1.Attempt.time:type_name -> google.protobuf.Timestamp
+	21, // 5: hopgate.v1.Attempt.expected_by:type_name -> google.protobuf.Timestamp
+	21, // 6: hopgate.v1.Header.deadline:type_name -> google.protobuf.Timestamp
 	4,  // 7: hopgate.v1.SourceStatus.header:type_name -> hopgate.v1.Header
 	3,  // 8: hopgate.v1.SourceStatus.attempts:type_name -> hopgate.v1.Attempt
-	20, // 9: hopgate.v1.SourceStatus.expected_by:type_name -> google.protobuf.Timestamp
-	20, // 10: hopgate.v1.SourceStatus.settle_by:type_name -> google.protobuf.Timestamp
-	20, // 11: hopgate.v1.SourceStatus.overdue_at:type_name -> google.protobuf.Timestamp
+	21, // 9: hopgate.v1.SourceStatus.expected_by:type_name -> google.protobuf.Timestamp
+	21, // 10: hopgate.v1.SourceStatus.settle_by:type_name -> google.protobuf.Timestamp
+	21, // 11: hopgate.v1.SourceStatus.overdue_at:type_name -> google.protobuf.Timestamp
 	0,  // 12: hopgate.v1.OperationResult.error:type_name -> hopgate.v1.Error
-	20, // 13: hopgate.v1.Refusal.time:type_name -> google.protobuf.Timestamp
+	21, // 13: hopgate.v1.Refusal.time:type_name -> google.protobuf.Timestamp
 	0,  // 14: hopgate.v1.Refusal.error:type_name -> hopgate.v1.Error
 	1,  // 15: hopgate.v1.Refusal.link:type_name -> hopgate.v1.Link
-	20, // 16: hopgate.v1.InboxGroup.progress_time:type_name -> google.protobuf.Timestamp
+	21, // 16: hopgate.v1.InboxGroup.progress_time:type_name -> google.protobuf.Timestamp
 	1,  // 17: hopgate.v1.OutboundLink.link:type_name -> hopgate.v1.Link
-	20, // 18: hopgate.v1.OutboundLink.oldest_time:type_name -> google.protobuf.Timestamp
+	21, // 18: hopgate.v1.OutboundLink.oldest_time:type_name -> google.protobuf.Timestamp
 	1,  // 19: hopgate.v1.AvoidedLink.link:type_name -> hopgate.v1.Link
-	20, // 20: hopgate.v1.AvoidedLink.since:type_name -> google.protobuf.Timestamp
-	1,  // 21: hopgate.v1.InboundLink.link:type_name -> hopgate.v1.Link
-	20, // 22: hopgate.v1.InboundLink.accepted_at:type_name -> google.protobuf.Timestamp
-	20, // 23: hopgate.v1.InboundLink.blocked_since:type_name -> google.protobuf.Timestamp
-	19, // 24: hopgate.v1.InboundLink.counters:type_name -> hopgate.v1.InboundLink.CountersEntry
-	20, // 25: hopgate.v1.InboundLink.window_end:type_name -> google.protobuf.Timestamp
-	20, // 26: hopgate.v1.Stream.oldest_time:type_name -> google.protobuf.Timestamp
-	20, // 27: hopgate.v1.Stream.overdue_since:type_name -> google.protobuf.Timestamp
-	20, // 28: hopgate.v1.StalledChannel.since:type_name -> google.protobuf.Timestamp
-	20, // 29: hopgate.v1.ApplicationState.deferred_since:type_name -> google.protobuf.Timestamp
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	21, // 20: hopgate.v1.AvoidedLink.since:type_name -> google.protobuf.Timestamp
+	1,  // 21: hopgate.v1.CongestedQueue.link:type_name -> hopgate.v1.Link
+	1,  // 22: hopgate.v1.InboundLink.link:type_name -> hopgate.v1.Link
+	21, // 23: hopgate.v1.InboundLink.accepted_at:type_name -> google.protobuf.Timestamp
+	21, // 24: hopgate.v1.InboundLink.blocked_since:type_name -> google.protobuf.Timestamp
+	20, // 25: hopgate.v1.InboundLink.counters:type_name -> hopgate.v1.InboundLink.CountersEntry
+	21, // 26: hopgate.v1.InboundLink.window_end:type_name -> google.protobuf.Timestamp
+	21, // 27: hopgate.v1.Stream.oldest_time:type_name -> google.protobuf.Timestamp
+	21, // 28: hopgate.v1.Stream.overdue_since:type_name -> google.protobuf.Timestamp
+	21, // 29: hopgate.v1.StalledChannel.since:type_name -> google.protobuf.Timestamp
+	21, // 30: hopgate.v1.ApplicationState.deferred_since:type_name -> google.protobuf.Timestamp
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_hopgate_v1_types_proto_init() }
@@ -2092,7 +2182,7 @@ func file_hopgate_v1_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hopgate_v1_types_proto_rawDesc), len(file_hopgate_v1_types_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

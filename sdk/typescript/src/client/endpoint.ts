@@ -12,6 +12,7 @@ const MAX_TIMEOUT_EXTENSIONS = 8;
 /** Node.js counts queued request bodies, and refuses responses above its default of 10 MB. */
 const MAX_SESSION_MEGABYTES = 1024;
 const END_STREAM_FLAG = 2;
+const RETRY_AFTER_FIELD = 5;
 
 /** A failed exchange with one replica. */
 export class ReplicaError extends HopgateError {
@@ -33,19 +34,22 @@ interface RpcError {
 }
 
 /** Converts a Connect error. Its detail is a hopgate.v1.Error in the protobuf encoding. */
-function convertRpcError({ code, message = "", details }: RpcError): ReplicaError {
+export function convertRpcError({ code, message = "", details }: RpcError): ReplicaError {
   const reader = new Reader(Buffer.from(details?.find(({ type }) => type === "hopgate.v1.Error")?.value ?? "", "base64"));
   const texts: (string | undefined)[] = [];
+  const numbers: (number | undefined)[] = [];
   while (reader.remaining > 0) {
     const tag = reader.readByte();
-    if ((tag & 7) === 0) reader.readUint();
+    if ((tag & 7) === 0) numbers[tag >> 3] = Number(reader.readUint());
     else texts[tag >> 3] = decodeText(reader.readBytes());
   }
   // Connect also gives `invalid_argument` to a request that a broken connection truncated.
   const isUndecodable = code === "invalid_argument" && message.startsWith("unmarshal");
   const defaultCode = isUndecodable ? code : code === "resource_exhausted" ? "too_large" : "unavailable";
   const [, hopgateCode = defaultCode, , detail = message, leader] = texts;
-  return new ReplicaError(hopgateCode, detail, hopgateCode === "unavailable" || hopgateCode === "internal", leader);
+  const error = new ReplicaError(hopgateCode, detail, hopgateCode === "unavailable" || hopgateCode === "internal", leader);
+  error.retryAfterMs = numbers[RETRY_AFTER_FIELD] ?? 0;
+  return error;
 }
 
 function encodeEnvelope(message: Buffer): Buffer {

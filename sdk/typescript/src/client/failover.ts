@@ -88,15 +88,17 @@ export class ReplicaSet {
       } catch (error) {
         if (error instanceof ReplicaError) onFailure?.(error);
         if (!isRetryable(error)) throw error;
-        if (performance.now() > deadline) {
+        if (performance.now() + error.retryAfterMs > deadline) {
+          if (error.retryAfterMs > 0) throw error;
           throw new HopgateError(
             error.code === "not_leader" ? "unavailable" : error.code,
             `ledger ${this.ledgerName} does not answer (${error.detail}); \`hopgate health\` shows why`,
           );
         }
         // Only the leader takes a transaction, so another replica would receive its bytes for nothing.
-        if (method === "Submit" && error.code === "overloaded") await sleep(randomInt(MAX_OVERLOAD_DELAY_MS));
-        else await this.#recordFailure(endpoint, error, failureCount);
+        if (method === "Submit" && (error.code === "overloaded" || error.retryAfterMs > 0)) {
+          await sleep(error.retryAfterMs + randomInt(MAX_OVERLOAD_DELAY_MS));
+        } else await this.#recordFailure(endpoint, error, failureCount);
       }
     }
   }

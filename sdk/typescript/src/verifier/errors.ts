@@ -1,6 +1,8 @@
 /** A coded refusal. The codes are those of the specification and the API. */
 export class HopgateError extends Error {
   override name = "HopgateError";
+  /** With `overloaded` or `rate_limited`, unless 0: the time before which the ledger refuses the same write again. */
+  retryAfterMs = 0;
 
   /** `hop` counts from 1, and is 0 if the error names no hop. */
   constructor(
