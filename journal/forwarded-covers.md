@@ -38,6 +38,8 @@ It overstates four-hop evidence: the real network had 929 B where it has 1,014.
 
 At 14 µs per signature, both save 0.43 cores at 70 ms and 0.66 at 45 ms, which is 14 and 22 µs per message. Those are calculated. A hub's replica checks 43% fewer signatures at 70 ms.
 
+A limit of 2 steps takes 22 B off four-hop evidence, and adds 6,100 checks/s, at both 45 and 56 ms. Four added levels in the tree instead of two gain 1 B.
+
 On a real network of 14 ledgers at 3,000 messages/s for 45 s, ad953b00 and e0aa307c ran side by side, once. CPU under load fell from 673 to 652 µs per message. Evidence at four hops grew by 2%,
 because its checkpoints have few batches to weigh.
 
