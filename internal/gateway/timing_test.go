@@ -20,7 +20,7 @@ func TestBatchTimingHasFloorTimeByRemainingHops(t *testing.T) {
 		savedAt := f.ReadDelivery(f.GetLink("alpha", "hub").ID, 1).Checkpoint.Time
 		f.Run(ir.Second)
 
-		expected := statemachine.Timing{HasNoOutput: remainingHopCount == 0, MayBeOvertaken: true, OrderKey: uint64(link.ID)}
+		expected := statemachine.Timing{HasNoOutput: remainingHopCount == 0, MayBeOvertaken: true, MessageCount: 1, OrderKey: uint64(link.ID)}
 		expected.FloorTimes[remainingHopCount] = savedAt.Add(alphaFinality + hubFinality)
 		admission := f.GetLedger("beta").Admit(f.ReadDelivery(link.ID, 1).Encode(), savedAt.Add(2*ir.Second))
 		expectCode(t, admission.Err, "")

@@ -16,6 +16,8 @@ type Timing struct {
 	IsImmediate bool
 	// IsDeferrable is set if nobody waits for the transaction.
 	IsDeferrable bool
+	// MessageCount estimates the messages that wait for the transaction's block.
+	MessageCount int
 	// OrderKey, unless 0, keeps the transaction behind the earlier ones with the same key.
 	OrderKey uint64
 	// FloorTimes[n], unless 0, is the earliest block time at which one of the transaction's messages with n

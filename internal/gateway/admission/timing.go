@@ -11,7 +11,7 @@ func (c *Controller) getTiming(transaction ir.Transaction) statemachine.Timing {
 	background := statemachine.Timing{HasNoOutput: true, MayBeOvertaken: true, IsDeferrable: true}
 	switch transaction := transaction.(type) {
 	case *ir.ClientTransaction:
-		return statemachine.Timing{MayBeOvertaken: true, StartsMessages: true}
+		return statemachine.Timing{MayBeOvertaken: true, StartsMessages: true, MessageCount: len(transaction.Operations)}
 	case *ir.CursorTransaction:
 		return background
 	case *ir.CheckpointTransaction:
@@ -37,6 +37,7 @@ func (c *Controller) getBatchTiming(delivery *ir.Delivery, bundle *ir.RawBundle)
 		if packet.Attempt.Kind != ir.KindDeliver {
 			continue
 		}
+		timing.MessageCount++
 		floorTime := arrival
 		for _, hopIndex := range packet.HopIndices {
 			if hopIndex < len(bundle.Hops) {

@@ -29,12 +29,14 @@ const (
 	percentPerRunQueueRatio = 45
 	// sampleWeight is the weight of a window in the moving averages.
 	sampleWeight = 0.3
-	// A load counts without its average, less burstMargin, in its second window, or if the admitted work has grown by
+	// A load counts without its average, less burstMargin, in its second window, or if the rate of messages has grown by
 	// loadStepFactor. So a step of the load gets its level at once, and a busy second without one changes nothing.
 	burstMargin, loadStepFactor = 0.08, 1.5
-	// minBusyWorkRate is the admitted work per second, about 400 messages, that pays for the shortest interval.
-	// A ledger keeps that interval down to half of it.
-	minBusyWorkRate = 1 << 20
+	// minStepRate is the least rate of messages per second from which a step is counted.
+	minStepRate = 50
+	// The cost of a tick is per batch, and its gain per message. The shortest interval starts at a mean of
+	// busyBatchSize messages per transaction that has any, and ends below quietBatchSize.
+	busyBatchSize, quietBatchSize = 6, 4
 
 	// A block is late if its Apply starts maxOrdinaryLag after its finality. Late blocks reveal what the load omits,
 	// such as a virtual machine's neighbours. They are counted, because a stall, however long, then affects one window.
@@ -57,8 +59,9 @@ const (
 
 // window is the blocks and the transactions since startedAt.
 type window struct {
-	startedAt                    time.Duration
-	sampleCount, lateCount, work int
+	startedAt                time.Duration
+	sampleCount, lateCount   int
+	messageCount, batchCount int
 }
 
 // governor chooses the index in levels.
@@ -71,9 +74,9 @@ type governor struct {
 	window window
 	// overloadedCount is the number of consecutive overloaded windows at this level.
 	overloadedCount int
-	// meanLoad and meanWorkRate are moving averages. meanLoad.Cores is 0 while the load is unknown.
-	meanLoad, lastLoad actor.Load
-	meanWorkRate       float64
+	// The means are moving averages, and the rates per second. meanLoad.Cores is 0 while the load is unknown.
+	meanLoad, lastLoad             actor.Load
+	meanMessageRate, meanBatchRate float64
 
 	// calmSince is the last change of the level or the end of the last window that did not allow a lower one.
 	calmSince time.Duration
@@ -90,6 +93,11 @@ func newGovernor(config Config, now time.Duration) governor {
 	}
 }
 
+func (g *governor) addTransaction(messageCount int) {
+	g.window.messageCount += messageCount
+	g.window.batchCount += min(messageCount, 1)
+}
+
 // addLag reports a block that was applied lag after its finality.
 func (g *governor) addLag(lag time.Duration) {
 	g.window.sampleCount++
@@ -104,18 +112,19 @@ func (g *governor) advance(getLoad func() actor.Load, now time.Duration) {
 	if length < windowLength {
 		return
 	}
-	load, workRate := getLoad(), float64(g.window.work)/length.Seconds()
-	if workRate > loadStepFactor*max(g.meanWorkRate, minBusyWorkRate/8) {
+	load, messageRate := getLoad(), float64(g.window.messageCount)/length.Seconds()
+	if messageRate > loadStepFactor*max(g.meanMessageRate, minStepRate) {
 		g.lastLoad = load
 	}
-	g.updateMeans(load, workRate)
+	g.updateMeans(load, messageRate, float64(g.window.batchCount)/length.Seconds())
 	g.updateLevel(load, now)
 	g.window, g.lastLoad = window{startedAt: now}, load
 }
 
-func (g *governor) updateMeans(load actor.Load, workRate float64) {
+func (g *governor) updateMeans(load actor.Load, messageRate, batchRate float64) {
 	mix := func(mean *float64, sample float64) { *mean += sampleWeight * (sample - *mean) }
-	mix(&g.meanWorkRate, workRate)
+	mix(&g.meanMessageRate, messageRate)
+	mix(&g.meanBatchRate, batchRate)
 	if g.meanLoad.Cores == 0 || load.Cores == 0 {
 		g.meanLoad = load
 	}
@@ -158,7 +167,7 @@ func (g *governor) updateLevel(load actor.Load, now time.Duration) {
 		neededLevel = min(max(neededLevel, g.level+overloadedStepCount), maxLevel)
 	}
 	allowedLevel := max(g.findLevel(g.meanLoad, hysteresis), g.findLevel(load, 0))
-	if load.Cores == 0 || g.meanWorkRate < minBusyWorkRate {
+	if load.Cores == 0 || g.meanMessageRate <= busyBatchSize*g.meanBatchRate {
 		allowedLevel = max(allowedLevel, baseLevel)
 	}
 	if allowedLevel >= g.level || calmDivisor*g.window.lateCount > g.window.sampleCount {
@@ -167,7 +176,7 @@ func (g *governor) updateLevel(load actor.Load, now time.Duration) {
 	switch {
 	case neededLevel > g.level:
 		g.raiseLevel(neededLevel, now)
-	case g.level < baseLevel && (load.Cores == 0 || g.meanWorkRate < minBusyWorkRate/2):
+	case g.level < baseLevel && (load.Cores == 0 || g.meanMessageRate <= quietBatchSize*g.meanBatchRate):
 		g.level, g.loweredAt = baseLevel, 0
 	case g.level > 0 && now-g.calmSince >= minHoldTime<<g.failureCounts[g.level-1]:
 		// It falls half of the distance to allowedLevel, but skips no hold time.

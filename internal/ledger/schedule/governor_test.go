@@ -10,15 +10,15 @@ import (
 )
 
 const (
-	baseInterval = 70 * time.Millisecond
-	busyWorkRate = 4 * minBusyWorkRate
+	baseInterval    = 70 * time.Millisecond
+	busyMessageRate = 1000
 )
 
 // testLeader applies one block per interval.
 type testLeader struct {
 	governor
 	now         time.Duration
-	workRate    float64
+	messageRate float64
 	timeByLevel [maxLevel + 1]time.Duration
 	changeCount int
 	// pendingLevels has the level at each second of the last finality delay, oldest first.
@@ -27,7 +27,7 @@ type testLeader struct {
 
 func newTestLeader(config Config) *testLeader {
 	pendingLevels := slices.Repeat([]int{baseLevel}, int(config.FinalityDelay/time.Second))
-	return &testLeader{governor: newGovernor(config, 0), workRate: busyWorkRate, pendingLevels: pendingLevels}
+	return &testLeader{governor: newGovernor(config, 0), messageRate: busyMessageRate, pendingLevels: pendingLevels}
 }
 
 func (l *testLeader) runUntil(end time.Duration, load actor.Load, getLag func(now time.Duration) time.Duration) {
@@ -36,7 +36,7 @@ func (l *testLeader) runUntil(end time.Duration, load actor.Load, getLag func(no
 		interval := baseInterval * levels[level].percent / 100
 		l.timeByLevel[level] += interval
 		l.now += interval
-		l.window.work += int(l.workRate * interval.Seconds())
+		l.addTransaction(int(l.messageRate * interval.Seconds()))
 		lag := getLag(l.now)
 		l.addLag(lag)
 		l.advance(func() actor.Load { return load }, l.now+lag)
@@ -81,24 +81,37 @@ func TestLateBlocksFindTheLevelThatAMachineOfUnknownLoadCanCarry(t *testing.T) {
 func TestLevelOfASteadyLoad(t *testing.T) {
 	for name, test := range map[string]struct {
 		load            actor.Load
-		workRate        float64
+		messageRate     float64
 		expectedPercent time.Duration
 	}{
-		"idle cores":                 {actor.Load{Cores: 32, Utilization: 0.4, RunQueueRatio: 0.2}, busyWorkRate, 80},
-		"idle cores, little traffic": {actor.Load{Cores: 32, Utilization: 0.2}, minBusyWorkRate / 4, 100},
-		"unknown load":               {actor.Load{}, busyWorkRate, 100},
-		"64% busy":                   {actor.Load{Cores: 32, Utilization: 0.64, RunQueueRatio: 1.2}, busyWorkRate, 100},
-		"82% busy":                   {actor.Load{Cores: 2, Utilization: 0.82, RunQueueRatio: 3}, busyWorkRate, 200},
-		"saturated":                  {actor.Load{Cores: 1, Utilization: 1, RunQueueRatio: 9}, busyWorkRate, 400},
-		"busy at a low priority":     {actor.Load{Cores: 2, Utilization: 1, RunQueueRatio: 0.05}, busyWorkRate, 80},
-		"alone on one core":          {actor.Load{Cores: 1, Utilization: 0.85, OwnCores: 0.82, LoopBusyFraction: 0.5}, busyWorkRate, 200},
-		"busy event loop":            {actor.Load{Cores: 32, Utilization: 0.1, LoopBusyFraction: 0.82}, busyWorkRate, 200},
+		"idle cores":                 {actor.Load{Cores: 32, Utilization: 0.4, RunQueueRatio: 0.2}, busyMessageRate, 80},
+		"idle cores, little traffic": {actor.Load{Cores: 32, Utilization: 0.2}, 60, 100},
+		"unknown load":               {actor.Load{}, busyMessageRate, 100},
+		"64% busy":                   {actor.Load{Cores: 32, Utilization: 0.64, RunQueueRatio: 1.2}, busyMessageRate, 100},
+		"82% busy":                   {actor.Load{Cores: 2, Utilization: 0.82, RunQueueRatio: 3}, busyMessageRate, 200},
+		"saturated":                  {actor.Load{Cores: 1, Utilization: 1, RunQueueRatio: 9}, busyMessageRate, 400},
+		"busy at a low priority":     {actor.Load{Cores: 2, Utilization: 1, RunQueueRatio: 0.05}, busyMessageRate, 80},
+		"alone on one core":          {actor.Load{Cores: 1, Utilization: 0.85, OwnCores: 0.82, LoopBusyFraction: 0.5}, busyMessageRate, 200},
+		"busy event loop":            {actor.Load{Cores: 32, Utilization: 0.1, LoopBusyFraction: 0.82}, busyMessageRate, 200},
 	} {
 		leader := newTestLeader(Config{Group: 1})
-		leader.workRate = test.workRate
+		leader.messageRate = test.messageRate
 		leader.runUntil(20*time.Second, test.load, getNoLag)
 		if percent := levels[leader.level].percent; percent != test.expectedPercent {
 			t.Errorf("%s: the interval is %d%% of the configured one, expected %d%%", name, percent, test.expectedPercent)
+		}
+	}
+}
+
+func TestShortestIntervalEndsWithTheTraffic(t *testing.T) {
+	leader, calm := newTestLeader(Config{}), actor.Load{Cores: 2, Utilization: 0.2}
+	for _, step := range []struct {
+		messageRate   float64
+		expectedLevel int
+	}{{busyMessageRate, 0}, {100, 0}, {60, baseLevel}, {80, baseLevel}} {
+		leader.messageRate = step.messageRate
+		if leader.runUntil(leader.now+time.Minute, calm, getNoLag); leader.level != step.expectedLevel {
+			t.Errorf("at %.0f messages/s the level is %d, expected %d", step.messageRate, leader.level, step.expectedLevel)
 		}
 	}
 }
@@ -130,7 +143,7 @@ func (m *testMachine) runFor(duration time.Duration, messageShare float64) (mean
 		for _, leader := range m.leaders {
 			leader.pendingLevels = append(leader.pendingLevels, leader.level)
 			utilization += m.tickShare * 100 / float64(levels[leader.pendingLevels[0]].percent) / float64(len(m.leaders))
-			leader.pendingLevels, leader.workRate = leader.pendingLevels[1:], 100*messageShare*minBusyWorkRate
+			leader.pendingLevels, leader.messageRate = leader.pendingLevels[1:], 10*messageShare*busyMessageRate
 		}
 		meanUtilization += utilization / duration.Seconds()
 		measured := min(utilization+m.noise*m.random.NormFloat64(), 1)

@@ -125,7 +125,7 @@ func (s *Scheduler) GetContinuationDeadline() time.Duration {
 func (s *Scheduler) AddTransaction(
 	timing *statemachine.Timing, work int, now time.Duration, blockTime ir.Time,
 ) Deadlines {
-	s.governor.window.work += work
+	s.governor.addTransaction(timing.MessageCount)
 	if timing.IsDeferrable {
 		return Deadlines{Regular: s.GetTimerDeadline(now + maxDeferral), Interim: Never}
 	}
