@@ -27,7 +27,7 @@ func (b *TimeBounds) toOffsetBounds(now time.Duration) offsetBounds {
 // is still unchecked after an unmeasured outage is not known, because a restart would take it for a measured one.
 func (r *Replica) GetTimeBounds() (bounds TimeBounds, isKnown bool) {
 	now := r.env.Elapsed()
-	return TimeBounds{Low: now + r.clock.ledgerOffset, High: now + r.clock.stampOffset}, r.hasCheckedTime()
+	return TimeBounds{Low: now + r.clock.ledgerOffset, High: now + r.clock.stampOffset}, r.hasCheckedTime() && !r.isStopped
 }
 
 // hasCheckedTime is false from an unmeasured outage until a block after it is applied, on a ledger with witnesses.

@@ -59,13 +59,13 @@ func (n *node) runReplica(ctx context.Context, limits resources) (err error) {
 	var replica *ledger.Replica
 	if err := n.startTransport(func(env actor.Environment) actor.Actor {
 		replica = n.newReplica(env, record, disk)
+		n.keepTimeSaved(env, replica)
 		return linkstate.NewMonitor(env, replica, linkstate.Config{
 			Ledger: record.ID, Keyring: n.Directory.GetProcessKeyring(n.Name), Signatures: n.signatures,
 		})
 	}, func(from string) { replica.ReceivePartialFrame(from) }); err != nil {
 		return err
 	}
-	n.background.Go(func() { n.keepTimeSaved(ctx, replica) })
 	n.background.Go(func() { n.watchReplacement(ctx) })
 	n.background.Go(func() { n.keepAgentsUpdated(ctx, replica) })
 	server := n.newAPIServer(record.ID, replica)

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"context"
 	"crypto/sha256"
 	"errors"
 	"io/fs"
@@ -10,6 +9,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/actor"
 	"github.com/fallowmere/hopgate/internal/atomicfile"
 	"github.com/fallowmere/hopgate/internal/ledger"
 	"github.com/fallowmere/hopgate/internal/wire"
@@ -108,35 +108,34 @@ func (n *node) loadSavedTime() (bounds *ledger.TimeBounds, awaitsClockSync func(
 	return saved.getBounds(now), func() bool { return saved.awaitsClockSync(now, readClockSync) }
 }
 
-// keepTimeSaved keeps the saved time up to date until ctx or the runtime ends.
-func (n *node) keepTimeSaved(ctx context.Context, replica *ledger.Replica) {
+// keepTimeSaved keeps the saved time up to date until the runtime of env ends. It runs as an event, and uses the actor's
+// timers, which wake fewer threads than Go's.
+func (n *node) keepTimeSaved(env actor.Environment, replica *ledger.Replica) {
 	var saved savedTime
 	var isFailing bool
-	for ticks := time.Tick(savedTimeInterval); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticks:
-		}
-		var current savedTime
-		var isKnown bool
-		var clockErr error
-		if n.runEvent(ctx, func() {
-			current.bounds, isKnown = replica.GetTimeBounds()
-			current.at, clockErr = readBootClock()
-		}) != nil || clockErr != nil {
+	var check func()
+	scheduleCheck := func() { env.After(actor.GetDelayToPhase(env, savedTimeInterval, 0), check) }
+	check = func() {
+		bounds, isKnown := replica.GetTimeBounds()
+		at, err := readBootClock()
+		if err != nil {
 			return
 		}
-		if !isKnown {
-			continue
-		}
+		current := savedTime{at: at, bounds: bounds}
 		current.isSynchronized, _ = readClockSync() // It is false after an error.
-		err := saved.update(n.getSavedTimePath(), current)
-		if err != nil && !isFailing {
-			n.logger.Warn("cannot save the ledger's time", "error", err)
+		if !isKnown || saved.agreesWith(current) {
+			scheduleCheck()
+			return
 		}
-		isFailing = err != nil
+		env.Offload(func() { err = saved.update(n.getSavedTimePath(), current) }, func() {
+			if err != nil && !isFailing {
+				n.logger.Warn("cannot save the ledger's time", "error", err)
+			}
+			isFailing = err != nil
+			scheduleCheck()
+		})
 	}
+	scheduleCheck()
 }
 
 // update writes current to path unless s agrees with it. After an error s is unchanged, so the next call writes again.
