@@ -251,7 +251,7 @@ func (r *Replica) certifyBlock(block *pendingBlock, result statemachine.Result) 
 	if !r.isLeading() {
 		return
 	}
-	height := block.block.Height + result.HeightOffset
+	height, finalAt := block.block.Height+result.HeightOffset, block.finalAt
 	queued := &publication{
 		height: height, statement: result.Statement, blockTime: block.block.Time, appliedAt: r.env.Elapsed(),
 		topics: r.collectTopics(result),
@@ -261,6 +261,7 @@ func (r *Replica) certifyBlock(block *pendingBlock, result statemachine.Result) 
 	}
 	started, err := r.newCollection(result.Statement, func(certificate ir.Quorum, _ *ir.Error) {
 		queued.certificate, queued.hasEnded = certificate, true
+		r.proposer.scheduler.RecordPublication(r.getQuorumTime() - finalAt)
 		for len(state.publications) > 0 && state.publications[0].hasEnded {
 			next := state.publications[0]
 			r.publish(next)

@@ -27,6 +27,13 @@ const (
 	// A longer interval can save no more than the waits for a CPU. It adds at most this percentage of the configured
 	// interval per unit of actor.Load.RunQueueRatio, however busy other programs keep the machine.
 	percentPerRunQueueRatio = 45
+	// Nor does it exceed the configured one by more than delayFactor times the publication delay above ordinaryDelay.
+	// The waits of a small network beside other programs are long compared with its work, and still short.
+	// A sample counts as at most maxDelay.
+	delayFactor, ordinaryDelay, maxDelay = 20, 2500 * time.Microsecond, 50 * time.Millisecond
+	// If the network fills a machine, its queues grow. At fullUtilization with short delays, other programs take whatever
+	// CPU a longer interval would free, so fullDelayFactor applies.
+	fullUtilization, fullDelayFactor = 0.98, 5
 	// sampleWeight is the weight of a window in the moving averages.
 	sampleWeight = 0.3
 	// A load counts without its average, less burstMargin, in its second window, or if the rate of messages has grown by
@@ -62,20 +69,29 @@ type window struct {
 	startedAt                time.Duration
 	sampleCount, lateCount   int
 	messageCount, batchCount int
+	publicationCount         int
+	totalDelay               time.Duration
+}
+
+// observation is the load of a window, or a moving average of several.
+type observation struct {
+	actor.Load
+	// delay is the mean time in seconds from a block's finality to its publication. Without any it is maxDelay.
+	delay float64
 }
 
 // governor chooses the index in levels.
 type governor struct {
 	level int
 	// thresholdOffset is added to each maxPressure.
-	thresholdOffset float64
-	finalityDelay   time.Duration
+	thresholdOffset         float64
+	interval, finalityDelay time.Duration
 
 	window window
 	// overloadedCount is the number of consecutive overloaded windows at this level.
 	overloadedCount int
 	// The means are moving averages, and the rates per second. meanLoad.Cores is 0 while the load is unknown.
-	meanLoad, lastLoad             actor.Load
+	meanLoad, lastLoad             observation
 	meanMessageRate, meanBatchRate float64
 
 	// calmSince is the last change of the level or the end of the last window that did not allow a lower one.
@@ -89,7 +105,7 @@ type governor struct {
 func newGovernor(config Config, now time.Duration) governor {
 	return governor{
 		level: baseLevel, thresholdOffset: (spreadGroup(config.Group) - 0.5) * thresholdSpread,
-		finalityDelay: config.FinalityDelay, window: window{startedAt: now}, calmSince: now + config.FinalityDelay,
+		interval: config.Interval, finalityDelay: config.FinalityDelay, window: window{startedAt: now}, calmSince: now + config.FinalityDelay,
 	}
 }
 
@@ -106,13 +122,21 @@ func (g *governor) addLag(lag time.Duration) {
 	}
 }
 
+func (g *governor) addPublication(delay time.Duration) {
+	g.window.publicationCount++
+	g.window.totalDelay += min(max(delay, 0), maxDelay)
+}
+
 // advance ends the window if it is long enough. Only then does it call getLoad.
 func (g *governor) advance(getLoad func() actor.Load, now time.Duration) {
 	length := now - g.window.startedAt
 	if length < windowLength {
 		return
 	}
-	load, messageRate := getLoad(), float64(g.window.messageCount)/length.Seconds()
+	load, messageRate := observation{getLoad(), maxDelay.Seconds()}, float64(g.window.messageCount)/length.Seconds()
+	if g.window.publicationCount > 0 {
+		load.delay = g.window.totalDelay.Seconds() / float64(g.window.publicationCount)
+	}
 	if messageRate > loadStepFactor*max(g.meanMessageRate, minStepRate) {
 		g.lastLoad = load
 	}
@@ -121,13 +145,14 @@ func (g *governor) advance(getLoad func() actor.Load, now time.Duration) {
 	g.window, g.lastLoad = window{startedAt: now}, load
 }
 
-func (g *governor) updateMeans(load actor.Load, messageRate, batchRate float64) {
+func (g *governor) updateMeans(load observation, messageRate, batchRate float64) {
 	mix := func(mean *float64, sample float64) { *mean += sampleWeight * (sample - *mean) }
 	mix(&g.meanMessageRate, messageRate)
 	mix(&g.meanBatchRate, batchRate)
 	if g.meanLoad.Cores == 0 || load.Cores == 0 {
 		g.meanLoad = load
 	}
+	mix(&g.meanLoad.delay, load.delay)
 	mix(&g.meanLoad.OwnCores, load.OwnCores)
 	mix(&g.meanLoad.Utilization, load.Utilization)
 	mix(&g.meanLoad.RunQueueRatio, load.RunQueueRatio)
@@ -135,8 +160,13 @@ func (g *governor) updateMeans(load actor.Load, messageRate, batchRate float64) 
 }
 
 // findLevel returns the level for load, with margin added to its pressures.
-func (g *governor) findLevel(load actor.Load, margin float64) int {
-	maxPercent := float64(levels[0].percent) + percentPerRunQueueRatio*load.RunQueueRatio
+func (g *governor) findLevel(load observation, margin float64) int {
+	factor := float64(delayFactor)
+	if load.Utilization >= fullUtilization {
+		factor = fullDelayFactor
+	}
+	maxPercent := min(float64(levels[0].percent)+percentPerRunQueueRatio*load.RunQueueRatio,
+		100+100*factor*max(load.delay-ordinaryDelay.Seconds(), 0)/g.interval.Seconds())
 	if margin > 0 {
 		maxPercent *= 1 + 2*margin
 	}
@@ -154,7 +184,7 @@ func (g *governor) findLevel(load actor.Load, margin float64) int {
 	return maxLevel
 }
 
-func (g *governor) updateLevel(load actor.Load, now time.Duration) {
+func (g *governor) updateLevel(load observation, now time.Duration) {
 	if g.overloadedCount++; overloadedDivisor*g.window.lateCount <= max(g.window.sampleCount, minSampleCount) {
 		g.overloadedCount = 0
 	}

@@ -17,15 +17,17 @@ const (
 // testLeader applies one block per interval.
 type testLeader struct {
 	governor
-	now         time.Duration
-	messageRate float64
-	timeByLevel [maxLevel + 1]time.Duration
-	changeCount int
+	now              time.Duration
+	messageRate      float64
+	timeByLevel      [maxLevel + 1]time.Duration
+	changeCount      int
+	publicationDelay time.Duration
 	// pendingLevels has the level at each second of the last finality delay, oldest first.
 	pendingLevels []int
 }
 
 func newTestLeader(config Config) *testLeader {
+	config.Interval = baseInterval
 	pendingLevels := slices.Repeat([]int{baseLevel}, int(config.FinalityDelay/time.Second))
 	return &testLeader{governor: newGovernor(config, 0), messageRate: busyMessageRate, pendingLevels: pendingLevels}
 }
@@ -39,6 +41,9 @@ func (l *testLeader) runUntil(end time.Duration, load actor.Load, getLag func(no
 		l.addTransaction(int(l.messageRate * interval.Seconds()))
 		lag := getLag(l.now)
 		l.addLag(lag)
+		if l.publicationDelay > 0 {
+			l.addPublication(l.publicationDelay)
+		}
 		l.advance(func() actor.Load { return load }, l.now+lag)
 		if l.level != level {
 			l.changeCount++
@@ -99,6 +104,21 @@ func TestLevelOfASteadyLoad(t *testing.T) {
 		leader.runUntil(20*time.Second, test.load, getNoLag)
 		if percent := levels[leader.level].percent; percent != test.expectedPercent {
 			t.Errorf("%s: the interval is %d%% of the configured one, expected %d%%", name, percent, test.expectedPercent)
+		}
+	}
+}
+
+func TestBusyMachineCountsAsFarAsPublicationsAreDelayed(t *testing.T) {
+	for _, test := range []struct {
+		utilization            float64
+		delay, expectedPercent time.Duration
+	}{{0.96, 2, 100}, {0.96, 4, 125}, {0.96, 10, 280}, {1, 10, 125}, {1, 30, 280}, {1, 900, 400}} {
+		leader := newTestLeader(Config{})
+		leader.publicationDelay = test.delay * time.Millisecond
+		leader.runUntil(time.Minute, actor.Load{Cores: 32, Utilization: test.utilization, RunQueueRatio: 9}, getNoLag)
+		if percent := levels[leader.level].percent; percent != test.expectedPercent {
+			t.Errorf("at a utilization of %.2f and a delay of %d ms the interval is %d%% of the configured one, expected %d%%",
+				test.utilization, test.delay, percent, test.expectedPercent)
 		}
 	}
 }

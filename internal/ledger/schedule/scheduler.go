@@ -85,6 +85,9 @@ func (s *Scheduler) GetInterval() time.Duration {
 // RecordApplyLag reports the time from a block's finality to the start of its Apply.
 func (s *Scheduler) RecordApplyLag(lag time.Duration) { s.governor.addLag(lag) }
 
+// RecordPublication reports the time from a block's finality to its certificate.
+func (s *Scheduler) RecordPublication(delay time.Duration) { s.governor.addPublication(delay) }
+
 // RecordBlock reports that a block was closed, for its Interim deadline or else for its Regular one.
 func (s *Scheduler) RecordBlock(now time.Duration, isInterim bool) {
 	s.lastBlockAt = now
