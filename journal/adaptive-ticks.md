@@ -42,8 +42,24 @@ So the interval is the only lever. In the model, 40 ms gives 112 ms for 9.7 core
 A block costs most at its finality, up to 12 s after it closes, so the control loop has that dead time. My first version ignored it, and sampled only at `Apply`. It now samples when blocks close, and waits a
 finality delay after each decrease. In `TestLeadersOnAMachineSettle`, 1, 4 or 60 leaders share a machine with 4 points of noise, at 39 combinations of loads. None changes its level more than once a minute.
 
-**The cost:** a leader cannot tell whose load it sees. A network of 14 ledgers used 2 of 32 cores, beside other work with a load average of 170. Its mean `submit` wait was 59 ms, which is an interval of about 115 ms,
-and its p99 was 251 ms. Work and waits for a core were only 23 ms of the slowest 1%, so 70 ms would have been better. The bound by the run-queue ratio limits this loss. I kept it that loose, because the opposite error is a collapse.
+### Other programs' load
+
+A leader cannot tell whose load it sees, and longer ticks do not help against another program's. The first rule bounded the interval only by the run-queue ratio. Beside builds and tests, a network of 14 ledgers that used 2 of 32
+cores then had a p99 of 251 ms instead of about 160, although work and waits for a core were 23 ms of the slowest 1%.
+
+The second bound is the publication delay, from a block's finality to its certificate. At edge ledgers it was 2 to 4 ms in those runs, 2.8 ms on 32 cores at 62%, and 6 to 15 ms on 16 × 2 cores. It does not separate every case:
+beside busy loops it was 9 ms too. But then the machine is completely full, and a network that fills a machine by itself has delays of 40 ms and more. So the bound is four times as tight above 98%.
+
+Each pair ran side by side, once, at 750 messages/s on 4 cores with 4 busy loops and other work. Compare only within a pair.
+
+| Rule | p50, ms | p99, ms | Mean `submit` plus `block_wait`, ms |
+|---|---|---|---|
+| The run-queue ratio alone | 337 | 660 | 288 |
+| With the publication delay | 287 | 618 | 249 |
+| 9a6fbb7e, which counts only late blocks | 150 | 605 | 91 |
+| With the tighter bound above 98% | 177 | 489 | 129 |
+
+Some loss remains: ticks of 88 to 112 ms where 70 might do. I left it, because the opposite error is a collapse.
 
 ## Priority without root
 
@@ -87,3 +103,9 @@ Each of the last five runs at the period that a failover time or the detection o
 
 One measurement takes 0.14 ms with warm caches, against 0.48 ms for `procfs.FS.Stat` alone. With cold caches, once a second in every process, it was 1.1% of a 14-ledger network's CPU.
 A process whose load nobody reads now measures every 5 s.
+
+## Wake-ups that did nothing
+
+Go's monitor thread took 665 samples where e47890b's took 273, on 14 ledgers at 750 messages/s. An ordinary system call wakes it, and every process read the raw clock that way ten times a second.
+That read, the boot clock and `adjtimex` are now raw calls, and the saved time uses the actor's timer. Side by side, once, the monitor fell from 556 to 292 of about 17,600 samples, and `bench` reported 1.8% less CPU.
+Before that change, this network used 0.99 of e47890b's CPU at the same p99 of 158 ms.
