@@ -50,7 +50,8 @@ A collapse on 16 machines had 2,043 takeovers of claims and 630 of links. A stan
 
 ## Measurements
 
-Ten ledgers on eight hosts of two cores under `taskset`, 3,000 messages/s, on one machine that other work loaded. Single runs with clean audits. The p99 is of the sends from 15 s after the fault; it was 157 to 220 ms without one.
+Ten ledgers on eight hosts of two cores under `taskset`, 3,000 messages/s, on one machine that other work loaded. Single runs with clean audits. The p99 is of the sends from 15 s after the fault; before it, seconds had 158 to 230 ms.
+A later run of the relayer fault, while the machine was saturated, had 390 ms against 317 without a fault.
 Delays were injected into received frames, without loss.
 
 | Fault on one host | Roles left after | p99, ms |

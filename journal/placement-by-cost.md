@@ -8,7 +8,7 @@ at 30,000 messages/s those ratios are 6.5 and 2.6. The first replica, for which 
 ## Changes
 
 - The weights are fitted to that profile, still from the number of links alone. [Routing the expected flows](placement.md) would also see the busy ordinary ledgers, but needs flows at `init`.
-- A hub's leader counts as about 40% more than it needs.
+- A hub's leadership counts as about a quarter more than it needs.
 - When a group starts, the members on other hosts than the first one's wait one more poll interval, 400 ms. A handover after the first election would have come with the first traffic.
 - No group gets more members than it can lose on the hosts of two different hubs' replicas. Before, the loss of both hub leaders' machines could stop a ledger of four.
 
