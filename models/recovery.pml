@@ -60,8 +60,9 @@
 
 /* With UNRECOGNIZED, only that many restarts on an old disk look like restarts on the original. The other old disks are
    known to be copies until they have caught up, and a poll that has met one needs all members.
-   With WITNESS_DISKS, it is also checked that any set of that many disks has every committed entry, which a witness
-   without a leader would need in order to answer from them. */
+   With WITNESS_DISKS, a recovering member answers one witness query as in internal/ledger/witness_disk.go, once that many
+   original disks, its own included, have reported no log ahead of its own. It is checked that its log has every entry
+   that was committed at the query. WITNESS_ONE_ROUND also counts a member that has restarted since the query. */
 
 #define MAJORITY (MEMBERS / 2 + 1)
 #ifndef MAX_DAMAGED
@@ -101,6 +102,19 @@ byte copies, copy_pollers, unrecognized_count; /* copy_pollers have an answer fr
 #else
 #define WITH_COPIES(statement) skip
 #define HAS_ONLY_ORIGINALS true
+#endif
+
+#ifdef WITNESS_DISKS
+/* witness is the bit of the answering member. The first round is folded into the query's arrival. */
+byte witness, witness_disks, witness_excluded, witness_commits, has_queried;
+#define WITH_WITNESS(statement) statement
+#ifdef UNRECOGNIZED
+#define IS_ORIGINAL(m) (!HAS(copies, m))
+#else
+#define IS_ORIGINAL(m) true
+#endif
+#else
+#define WITH_WITNESS(statement) skip
 #endif
 
 /* In memory. */
@@ -154,7 +168,11 @@ inline reset_poll() {
   WITH_COPIES(copy_pollers = copy_pollers & ~BIT(self))
 }
 
+#define END_WITNESS_ROUND witness = 0; witness_disks = 0; witness_excluded = 0; witness_commits = 0
+#define END_OWN_WITNESS_ROUND WITH_WITNESS(if :: HAS(witness, self) -> END_WITNESS_ROUND :: else fi)
+
 inline join(new_term, new_floor) {
+  END_OWN_WITNESS_ROUND;
   enter_term(new_term);
   floor[self] = new_floor;
   has_voted = has_voted | BIT(self);
@@ -166,6 +184,10 @@ inline join(new_term, new_floor) {
 
 inline restart() {
   restart_count++;
+  END_OWN_WITNESS_ROUND;
+#ifndef WITNESS_ONE_ROUND
+  WITH_WITNESS(witness_excluded = (witness != 0 -> witness_excluded | BIT(self) : 0));
+#endif
   step_down();
   floor[self] = 0; fences[self] = 0; needs_fence = needs_fence & ~BIT(self);
   reset_poll();
@@ -242,6 +264,17 @@ inline restart() {
   :: else -> join(entry_term[e], RANK(BIT(e))) \
   fi }
 
+#define REPORT_DISK(m) d_step { \
+  m < MEMBERS && HAS(witness, self) && !HAS(witness_disks | witness_excluded, m) && IS_ORIGINAL(m) && \
+  RANK(log[m % MEMBERS]) <= RANK(log[self]) -> \
+  witness_disks = witness_disks | BIT(m); \
+  if \
+  :: COUNT(witness_disks) >= WITNESS_DISKS -> \
+    for (k : 0 .. ENTRIES - 1) { assert(!HAS(witness_commits, k) || (log[self] & entry_log[k]) == entry_log[k]) } \
+    END_WITNESS_ROUND \
+  :: else \
+  fi }
+
 /* A member that has accepted no entry of a leader may drop any log for it, even one with committed entries. */
 #define SET_ASIDE(e) d_step { \
   e < entry_count && IS_ACTIVE && set_aside_count < SET_ASIDES && entry_leader[e] != self && \
@@ -299,12 +332,11 @@ end:
   :: SET_ASIDE(0) :: SET_ASIDE(1) :: SET_ASIDE(2)
 #endif
 #ifdef WITNESS_DISKS
-  :: d_step { /* answer as a witness */
-       self == 0 && HAS(commit_points, 0) ->
-       t = 0;
-       for (k : 0 .. MEMBERS - 1) { t = t + !HAS(log[k], 0) }
-       assert(t < WITNESS_DISKS)
+  :: d_step { /* get a witness query */
+       !IS_ACTIVE && !has_queried && commit_points != 0 && IS_ORIGINAL(self) ->
+       has_queried = 1; witness = BIT(self); witness_disks = BIT(self); witness_commits = commit_points
      }
+  :: REPORT_DISK(0) :: REPORT_DISK(1) :: REPORT_DISK(2) :: REPORT_DISK(3) :: REPORT_DISK(4) :: REPORT_DISK(5)
 #endif
   :: ACCEPT_ENTRY(0) :: ACCEPT_ENTRY(1) :: ACCEPT_ENTRY(2)
   :: RECEIVE_FENCE(0) :: RECEIVE_FENCE(1) :: RECEIVE_FENCE(2)

@@ -57,6 +57,7 @@ type logWrite struct {
 // startRaft joins the group with the given term and vote. The stored commit index is the proven index, and Raft
 // does not use it.
 func (r *Replica) startRaft(term, vote uint64) {
+	r.stopDiskWitness()
 	r.hardState = storage.HardState{Term: term, Vote: vote, Commit: r.applied.index}
 	r.log.initialState = r.hardState
 	r.acceptHardState()

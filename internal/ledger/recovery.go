@@ -146,7 +146,11 @@ func (r *Replica) sendPolls() {
 }
 
 func (r *Replica) sendPoll(peer *member, isFenceAsked bool) {
-	frame := wire.AppendUint(r.startPeerFrame(peer, framePoll, 0), r.recovery.round)
+	r.sendPollRound(peer, r.recovery.round, isFenceAsked)
+}
+
+func (r *Replica) sendPollRound(peer *member, round uint64, isFenceAsked bool) {
+	frame := wire.AppendUint(r.startPeerFrame(peer, framePoll, 0), round)
 	r.env.Send(peer.name, wire.AppendBool(frame, isFenceAsked))
 }
 
@@ -174,6 +178,7 @@ func (r *Replica) handlePollTimer() {
 			"ledger", r.config.Ledger, "silent_members", r.getSilentMembers())
 	}
 	r.sendPolls()
+	r.diskWitness.startRound()
 }
 
 // canForceRecovery reports whether a majority has answered, with data to continue from, and whether no silent
@@ -243,12 +248,16 @@ func (r *Replica) receivePollReply(peer *member, kind byte, reader *wire.Reader)
 	if answer.durableIndex = answer.last.index; kind != framePollReply {
 		answer.durableIndex = reader.Bounded(answer.last.index)
 	}
-	if err := reader.Finish(); err != nil || state.answers == nil || answer.round != state.round {
+	if err := reader.Finish(); err != nil || state.answers == nil || answer.round != state.round && answer.round < firstDiskRound {
 		return err
 	}
 	peer.hasLostData = peer.hasLostData && !answer.isCurrent
 	if answer.isEmpty = answer.term == 0 || peer.hasLostData; peer.hasLostData {
 		answer.resetTerm = peer.resetTerm
+	}
+	if answer.round >= firstDiskRound {
+		r.diskWitness.receivePollAnswer(peer, answer)
+		return nil
 	}
 	previous := &state.answers[peer.index]
 	isSecondRound := state.round%2 == 0

@@ -72,6 +72,8 @@ type session struct {
 	digests   digestHistory
 	dispute   dispute
 	download  *snapshotDownload
+	// diskWitness is nil once node is set.
+	diskWitness *diskWitness
 
 	comparison  logComparison
 	prefixCheck prefixCheck
@@ -120,7 +122,7 @@ func (r *Replica) Receive(from string, frame []byte) {
 		} else if len(frame) > 0 && clientwire.Kind(frame[0]) == clientwire.KindForwarded {
 			err = r.receiveFromForeignProxy(from, frame)
 		} else if clientwire.IsWitnessFrame(frame) {
-			err = r.proposer.witnesses.receiveFrame(from, frame)
+			err = r.receiveWitnessFrame(from, frame)
 		} else if peer := r.findPeer(from); peer != nil {
 			err = r.receivePeerFrame(peer, frame)
 		} else {

@@ -33,11 +33,14 @@ const (
 )
 
 // witnessPoll is one leader's poll of the witnesses. It is nil on a follower, and for a machine without witnesses.
+// A diskWitness has one too, of which it uses only the wait.
 type witnessPoll struct {
 	replica *Replica
 	machine statemachine.Witnessed
 	// witnesses starts with the leader's own ledger, for the revisions that its process started with.
 	witnesses []*polledWitness
+	// disk is nil on a leader.
+	disk *diskWitness
 	// wait is nil unless the leader waits.
 	wait *witnessWait
 	// transitEnd is 0 if the leader never waited.
@@ -77,6 +80,8 @@ type polledWitness struct {
 	responder string
 	// lastDirectAt is the monotonic time of the last answer without a proxy, or of the first query.
 	lastDirectAt time.Duration
+	// isFromDisk is set if the last answer was a diskWitness's. The member that it misses may have more evidence.
+	isFromDisk bool
 	// isProxied is set if the last answer came through a proxy.
 	isProxied bool
 	// isConnected has the queried replicas whose connections are not released.
@@ -357,7 +362,7 @@ func (p *witnessPoll) handleAnswer(witness *polledWitness, report *witnessReport
 	if p.wait != nil {
 		p.advanceWait(witness)
 	}
-	witness.isComplete = p.wait == nil && witness.isConfirmed && env.Elapsed() >= p.transitEnd
+	witness.isComplete = p.wait == nil && witness.isConfirmed && !witness.isFromDisk && env.Elapsed() >= p.transitEnd
 }
 
 func (p *witnessPoll) receiveAnswer(
@@ -370,7 +375,7 @@ func (p *witnessPoll) receiveAnswer(
 	// A witness of an earlier release sends no report, and counts as serving.
 	witness := p.witnesses[index]
 	report := &witnessReport{progress: progressTable{witness.Ledger: {stage: stageServing}}}
-	if answer.Kind == clientwire.KindWitnessReport {
+	if witness.isFromDisk = answer.Kind == clientwire.KindWitnessDiskReport; answer.HasReport() {
 		if report, err = decodeWitnessReport(answer.Items[0]); err != nil {
 			return err
 		}
@@ -381,6 +386,10 @@ func (p *witnessPoll) receiveAnswer(
 	}
 	if witness.isProxied = isProxied; !isProxied {
 		witness.lastDirectAt = p.replica.env.Elapsed()
+	}
+	if p.disk != nil {
+		p.disk.handleAnswer(witness, report, answer.Items)
+		return nil
 	}
 	p.handleAnswer(witness, report, answer.Items)
 	if witness.responder = from; witness.isComplete {
@@ -401,6 +410,9 @@ func (p *witnessPoll) answerQuery(route witnessRoute, query []byte, acceptsRepor
 		report.statements = p.machine.ListWitnessedStatements(query)
 		report.deliveries = p.machine.ListWitnessedDeliveries(query)
 		answer.Kind, answer.Items = clientwire.KindWitnessReport, slices.Insert(answer.Items, 0, report.encode())
+	}
+	if p.disk != nil {
+		answer.Kind = clientwire.KindWitnessDiskReport
 	}
 	frame := answer.Encode()
 	if len(frame) > maxSmallAnswerSize {

@@ -134,7 +134,7 @@ func (p *witnessPoll) listOwnBlockers(stage waitStage) (blockers []Blocker) {
 	}
 	for _, id := range p.listRequiredWitnesses() {
 		witness := p.findWitness(id)
-		switch lead := p.replica.clock.ledgerOffset - witness.timeOffset; {
+		switch lead := p.getLedgerOffset() - witness.timeOffset; {
 		case stage == stageRegistryConfirmed && slices.Contains(p.wait.restored, id) && !witness.isContradicting():
 		case witness.report == nil || stage != stageTimeAgreed && p.isRefusalOutdated(witness):
 			blockers = append(blockers, Blocker{Ledger: id, Reason: BlockSilent})
@@ -174,9 +174,16 @@ func (p *witnessPoll) listStageBlockers(stage waitStage) []Blocker {
 	return blockers
 }
 
+func (p *witnessPoll) getLedgerOffset() time.Duration {
+	if p.disk != nil {
+		return p.disk.timeOffset
+	}
+	return p.replica.clock.ledgerOffset
+}
+
 func (p *witnessPoll) newReport() *witnessReport {
 	r := p.replica
-	report := &witnessReport{time: r.getLedgerTime(), isStopped: p.machine.IsStopped(), progress: progressTable{}}
+	report := &witnessReport{time: r.env.Elapsed() + p.getLedgerOffset(), isStopped: p.machine.IsStopped(), progress: progressTable{}}
 	own := waitProgress{stage: stageServing}
 	if p.wait != nil {
 		maps.Copy(report.progress, p.wait.progress)

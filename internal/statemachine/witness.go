@@ -30,6 +30,9 @@ type Witnessed interface {
 	ListWitnessedStatements(query []byte) (statements [][]byte)
 	// CheckWitnessedStatements fails if one of statements needs a block that is not applied.
 	CheckWitnessedStatements(statements [][]byte) *ir.Error
+	// OmitPendingEvidence returns an answer's transactions and statements without those that the blocks of
+	// ExtendAdmission may account for, so that a replica can check the rest without applying those blocks.
+	OmitPendingEvidence(transactions, statements [][]byte) (otherTransactions, otherStatements [][]byte)
 	// ListWitnessedDeliveries describes the accepted batches of the asking ledger that may end a lost history.
 	ListWitnessedDeliveries(query []byte) (deliveries [][]byte)
 	// ReportLostDelivery returns the leader's transaction that stops the machine if one of the deliveries of witness

@@ -77,6 +77,7 @@ func (c *Controller) ResetAdmission(pending []statemachine.Block) {
 // ExtendAdmission implements the method of statemachine.Machine.
 func (c *Controller) ExtendAdmission(pending []statemachine.Block) {
 	for _, block := range pending {
+		c.parts.Witness.AddPendingBlock(block.Height, block.Time)
 		batch := c.parts.Decoder.NewBatch(c.parts.Block.Registry, block.Time) // never verified: a leader admitted these transactions
 		for _, encoded := range block.Transactions {
 			prepared := c.parts.Decoder.DecodeTransaction(batch, encoded)

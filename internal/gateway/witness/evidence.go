@@ -32,6 +32,8 @@ type admittedEvidence struct {
 	// which needs a revision that a replay had not reached.
 	statements      acceptedStatements
 	undecodedHeight uint64
+	// blockTimes has the times of the blocks that were in the log when the view was built, by height.
+	blockTimes map[uint64]ir.Time
 }
 
 // Chain is the parts against which an Evidence checks a statement about this ledger. It only reads them.

@@ -13,6 +13,8 @@ const (
 	KindWitnessAnswer Kind = 0x3e
 	// KindWitnessReport is an answer whose first item describes the witness itself.
 	KindWitnessReport Kind = 0x3d
+	// KindWitnessDiskReport is a KindWitnessReport from a witness without a leader.
+	KindWitnessDiskReport Kind = 0x3b
 	// KindWitnessProxied travels only in an Envelope. Its items are the asking leader's nonce, and a query or its answer.
 	KindWitnessProxied Kind = 0x3c
 )
@@ -29,7 +31,12 @@ type WitnessFrame struct {
 // IsWitnessFrame reports whether frame has the kind of a WitnessFrame.
 func IsWitnessFrame(frame []byte) bool {
 	return len(frame) > 0 &&
-		slices.Contains([]Kind{KindWitnessQuery, KindWitnessAnswer, KindWitnessReport}, Kind(frame[0]))
+		slices.Contains([]Kind{KindWitnessQuery, KindWitnessAnswer, KindWitnessReport, KindWitnessDiskReport}, Kind(frame[0]))
+}
+
+// HasReport reports whether the first item describes the witness.
+func (w WitnessFrame) HasReport() bool {
+	return w.Kind == KindWitnessReport || w.Kind == KindWitnessDiskReport
 }
 
 // Encode returns the frame.
@@ -51,7 +58,7 @@ func DecodeWitnessFrame(frame []byte) (WitnessFrame, error) {
 	if kind == KindWitnessQuery && len(decoded.Items) != 1 {
 		reader.Fail("a witness query has %d items, expected 1", len(decoded.Items))
 	}
-	if kind == KindWitnessReport && len(decoded.Items) == 0 {
+	if decoded.HasReport() && len(decoded.Items) == 0 {
 		reader.Fail("a witness report has no items, expected at least 1")
 	}
 	return decoded, reader.Finish()
