@@ -65,5 +65,5 @@ A witness without a leader could answer from several of its disks, if any such s
 | 7, by counting | Misses an entry | Misses an entry |
 
 The missed entry may be the only evidence of the asking ledger's rollback, and a machine's snapshot takes the replicas of both ledgers back together. So a majority's answer is not enough.
-The two complete cases were not built. A recovering replica would have to apply a log that it does not know to be committed, and to poll its own witnesses. The wait is also transitive, and 34 of the
+The two complete cases were built later: [witness-without-a-leader.md](witness-without-a-leader.md). The wait is transitive, and 34 of the
 reference network's 60 ledgers have five or seven replicas, so a lost machine would nearly always still stop all of them.

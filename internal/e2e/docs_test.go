@@ -48,6 +48,7 @@ var pagePlans = map[string]pagePlan{
 	"deployment.md": {
 		excludedLines: map[string]string{
 			"hopgate up --dir /var/lib/hopgate": reasonOtherMachine,
+			"hopgate run hub-r1":                "it needs a container; TestProcessesRunAsInContainers runs it",
 			"hopgate ledger first-start":        reasonOtherMachine,
 			"cp /var/lib/hopgate/systemd":       "it needs systemd",
 			"systemctl":                         "it needs systemd",

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"os/signal"
@@ -46,6 +47,12 @@ type Config struct {
 	AwaitRestore bool
 	// Supervised says that a service manager restarts the process when it exits.
 	Supervised bool
+	// DataDirectory, unless empty, takes everything that the process writes. Directory is then a bundle that it only reads.
+	DataDirectory netdir.Directory
+	// LogOutput, unless nil, takes the log in place of its file.
+	LogOutput io.Writer
+	// ProbeAddress, unless empty, is where the process serves /livez and /readyz without TLS.
+	ProbeAddress string
 }
 
 // node is what all roles share.
@@ -58,6 +65,7 @@ type node struct {
 	signatures  *signature.Verifier
 	runtime     *transport.Runtime
 	reports     *reporter
+	probes      *probes
 	// diskGeneration is the replica's netdir.Directory.LoadDiskGeneration.
 	diskGeneration uint32
 	// stopRole ends runRole with a cause.
@@ -88,9 +96,15 @@ type node struct {
 // Run runs the process until ctx ends, which is a graceful stop, or until the process fails. It
 // changes settings of the Go runtime and handles signals, so a program calls it once.
 func Run(ctx context.Context, config Config) error {
-	n := &node{Config: config, signals: make(chan os.Signal, 8)}
+	n := &node{Config: config, signals: make(chan os.Signal, 8), probes: &probes{}}
 	signal.Notify(n.signals, syscall.SIGUSR1, syscall.SIGUSR2)
 	defer signal.Stop(n.signals)
+	if n.DataDirectory != "" {
+		if err := n.DataDirectory.LinkBundle(n.Directory); err != nil {
+			return err
+		}
+		n.Directory = n.DataDirectory
+	}
 	manifest, err := n.loadRegistry()
 	if err != nil {
 		return err
@@ -106,13 +120,23 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer n.lock.Close()
-	logFile, err := openLogFile(n.Directory.GetLogPath(n.Name), maxLogSize)
-	if err != nil {
+	if n.LogOutput == nil {
+		logFile, err := openLogFile(n.Directory.GetLogPath(n.Name), maxLogSize)
+		if err != nil {
+			return err
+		}
+		defer logFile.Close()
+		n.LogOutput = logFile
+	}
+	if n.logger, err = newLogger(n.LogOutput, n.Name); err != nil {
 		return err
 	}
-	defer logFile.Close()
-	if n.logger, err = newLogger(logFile, n.Name); err != nil {
-		return err
+	if n.ProbeAddress != "" {
+		server, err := n.probes.listen(n.ProbeAddress)
+		if err != nil {
+			return err
+		}
+		defer server.Close()
 	}
 	if err := n.runUntilStopped(ctx, residency); err != nil {
 		n.logger.Error(netdir.LogProcessFailed, "error", err)
@@ -168,7 +192,7 @@ func (n *node) runUntilStopped(ctx context.Context, residency *netdir.Residency)
 		n.logger.Info("restarting", "cause", errProcessReplaced, "revision", current.Revision())
 		n = &node{
 			Config: n.Config, process: current.GetProcess(n.Name), logger: n.logger, lock: n.lock,
-			credentials: n.credentials, signals: n.signals,
+			credentials: n.credentials, signals: n.signals, probes: n.probes,
 		}
 		n.newest.Store(current)
 		if residency, err = n.loadResidency(); err != nil {
@@ -211,7 +235,7 @@ func (n *node) runRole(ctx context.Context) error {
 	}, func(from string) { host.ReceivePartialFrame(from) }); err != nil {
 		return err
 	}
-	return errors.Join(n.serve(ctx), n.runtime.Close())
+	return errors.Join(n.serve(ctx, func() string { return "" }), n.runtime.Close())
 }
 
 func (n *node) newAgent(env actor.Environment) *agent.Host {
@@ -285,8 +309,12 @@ func (n *node) waitForSavedRevisions(ctx context.Context) {
 	}
 }
 
-// serve announces the process and handles signals until ctx or the runtime ends.
-func (n *node) serve(ctx context.Context) error {
+// serve announces the process and handles signals until ctx or the runtime ends. findObstacle runs on the actor's
+// thread, and returns why the process is not ready, or "".
+func (n *node) serve(ctx context.Context, findObstacle func() string) error {
+	if n.ProbeAddress != "" {
+		n.background.Go(func() { n.probes.keepSampled(ctx, n.runEvent, findObstacle) })
+	}
 	if err := n.lock.MarkListening(n.Supervised); err != nil {
 		return err
 	}

@@ -75,7 +75,7 @@ func (n *node) runReplica(ctx context.Context, limits resources) (err error) {
 		serverErr <- server.Serve(listener)
 		stopServing()
 	}()
-	err = n.serve(serving)
+	err = n.serve(serving, func() string { return findReplicaObstacle(replica.GetStatus()) })
 	n.closeReplica(replica)
 	shutdown, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
 	defer cancel()

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/ledger"
 	"github.com/fallowmere/hopgate/internal/storage/storagetest"
 	"github.com/fallowmere/hopgate/ir"
@@ -53,21 +54,18 @@ func (n *pair) requireAlphaNeverServes() {
 }
 
 func TestWitnessesWithoutAMemberAnswerFromTheirDisks(t *testing.T) {
-	for replicaCount := 4; replicaCount <= 7; replicaCount++ {
+	for _, replicaCount := range []int{4, 6} {
 		for _, missingIndex := range []int{0, replicaCount - 1} {
 			t.Run(fmt.Sprintf("replicaCount=%d,missingIndex=%d", replicaCount, missingIndex), func(t *testing.T) {
 				t.Parallel()
 				n := startSizedChain(t, replicaCount, 4)
 				last := n.saveMessage(alpha, "last")
 				missing := []string{n.listReplicas(beta)[missingIndex], n.listReplicas(gamma)[1]}
-				if n.restartChainWithout(nil, missing...); replicaCount%2 == 1 {
-					n.requireWait(alpha, ledger.Blocker{Ledger: beta, Reason: ledger.BlockSilent})
-				} else {
-					if !n.World.RunUntil(func() bool { return n.GetLeader(alpha) != "" }, 10*time.Second) {
-						t.Fatal("alpha does not serve within 10 s")
-					}
-					n.requireSaved(last)
+				n.restartChainWithout(nil, missing...)
+				if !n.World.RunUntil(func() bool { return n.GetLeader(alpha) != "" }, 10*time.Second) {
+					t.Fatal("alpha does not serve within 10 s")
 				}
+				n.requireSaved(last)
 				if n.GetLeader(beta) != "" || n.GetLeader(gamma) != "" {
 					t.Fatal("a ledger serves without one of its members")
 				}
@@ -76,6 +74,19 @@ func TestWitnessesWithoutAMemberAnswerFromTheirDisks(t *testing.T) {
 				n.exchangeMessages()
 			})
 		}
+	}
+}
+
+// A minority of old disks and the missing member can be all the holders of an entry. See getWitnessDiskCount.
+func TestKnownIssueWitnessOfOddSizeWithoutAMemberStopsItsNeighbours(t *testing.T) {
+	for _, replicaCount := range []int{5, 7} {
+		t.Run(fmt.Sprint("replicaCount=", replicaCount), func(t *testing.T) {
+			t.Parallel()
+			n := startSizedChain(t, replicaCount, 4)
+			n.restartChainWithout(nil, n.listReplicas(beta)[0])
+			isServing := n.World.RunUntil(func() bool { return n.GetLeader(alpha) != "" }, time.Minute)
+			knownissue.Expect(t, !isServing, "a ledger with all its members waits for a witness that misses one")
+		})
 	}
 }
 
