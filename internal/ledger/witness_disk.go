@@ -85,7 +85,7 @@ func (w *diskWitness) receiveFrame(from string, frame []byte) error {
 
 // startRound asks the peers for their logs if a query waits. The asking leader repeats one that gets no answer.
 func (w *diskWitness) startRound() {
-	if w == nil || len(w.queued) == 0 {
+	if w == nil || len(w.queued) == 0 || !w.replica.HasOriginalDisk() {
 		return
 	}
 	r := w.replica
@@ -94,13 +94,7 @@ func (w *diskWitness) startRound() {
 	}
 	w.confirming, w.queued = w.queued, map[string]receivedQuery{}
 	w.round, w.roundStartedAt = w.round+1, r.env.Elapsed()
-	r.summarizePoll()
-	w.firstAnswers, w.diskCount = slices.Clone(r.recovery.answers), 0
-	if own := w.firstAnswers[r.self.index]; !own.isOriginal() {
-		w.confirming = nil
-		return
-	}
-	w.diskCount++
+	w.firstAnswers, w.diskCount = slices.Clone(r.recovery.answers), 1
 	for _, peer := range r.peers {
 		r.sendPollRound(peer, w.round, false)
 	}
