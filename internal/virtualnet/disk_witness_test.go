@@ -12,16 +12,16 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
-// startSizedChain starts the chain alpha, beta, gamma, with the replica counts of the last two.
-func startSizedChain(t *testing.T, betaCount, gammaCount int) *pair {
+// startSizedChain starts the chain alpha, beta, gamma, in which beta has betaCount replicas.
+func startSizedChain(t *testing.T, betaCount int) *pair {
 	t.Helper()
 	n := startTopology(t, fmt.Sprintf(`
 ledgers:
   - {name: alpha, replicas: 4, finality_delay_ms: 200}
   - {name: beta, replicas: %d, finality_delay_ms: 200}
-  - {name: gamma, replicas: %d, finality_delay_ms: 200}
+  - {name: gamma, replicas: 4, finality_delay_ms: 200}
 links: [{between: [alpha, beta], protocol: light_client}, {between: [beta, gamma], protocol: light_client}]`,
-		betaCount, gammaCount))
+		betaCount))
 	n.exchangeMessages()
 	n.sendFromBetaToGamma()
 	return n
@@ -58,7 +58,7 @@ func TestWitnessesWithoutAMemberAnswerFromTheirDisks(t *testing.T) {
 		for _, missingIndex := range []int{0, replicaCount - 1} {
 			t.Run(fmt.Sprintf("replicaCount=%d,missingIndex=%d", replicaCount, missingIndex), func(t *testing.T) {
 				t.Parallel()
-				n := startSizedChain(t, replicaCount, 4)
+				n := startSizedChain(t, replicaCount)
 				last := n.saveMessage(alpha, "last")
 				missing := []string{n.listReplicas(beta)[missingIndex], n.listReplicas(gamma)[1]}
 				n.restartChainWithout(nil, missing...)
@@ -82,7 +82,7 @@ func TestKnownIssueWitnessOfOddSizeWithoutAMemberStopsItsNeighbours(t *testing.T
 	for _, replicaCount := range []int{5, 7} {
 		t.Run(fmt.Sprint("replicaCount=", replicaCount), func(t *testing.T) {
 			t.Parallel()
-			n := startSizedChain(t, replicaCount, 4)
+			n := startSizedChain(t, replicaCount)
 			n.restartChainWithout(nil, n.listReplicas(beta)[0])
 			isServing := n.World.RunUntil(func() bool { return n.GetLeader(alpha) != "" }, time.Minute)
 			knownissue.Expect(t, !isServing, "a ledger with all its members waits for a witness that misses one")
@@ -95,13 +95,13 @@ func TestOneIntactDiskOfAWitnessShowsARollback(t *testing.T) {
 	for intactIndex := 1; intactIndex < 4; intactIndex++ {
 		t.Run(fmt.Sprint("intactIndex=", intactIndex), func(t *testing.T) {
 			t.Parallel()
-			n := startSizedChain(t, 4, 4)
+			n := startSizedChain(t, 4)
 			replicas := n.listReplicas(beta)
 			disks := n.copyDisks(slices.Concat(n.listReplicas(alpha), replicas[1:intactIndex], replicas[intactIndex+1:])...)
 			n.waitForExecution(n.saveMessage(alpha, "lost"))
 			n.restartChainWithout(disks, replicas[0])
 			n.requireAlphaNeverServes()
-			n.waitForStop(alpha)
+			n.waitForAlphaStop()
 		})
 	}
 }
@@ -114,7 +114,7 @@ func TestWitnessNeedsEnoughOriginalDisksToAnswer(t *testing.T) {
 		for _, index := range []int{1, 3} {
 			t.Run(fmt.Sprint(name, index), func(t *testing.T) {
 				t.Parallel()
-				n := startSizedChain(t, 4, 4)
+				n := startSizedChain(t, 4)
 				n.World.RunFor(5 * time.Second)
 				replicas := n.listReplicas(beta)
 				n.restartChainWithout(backup{replicas[index]: replaceDisk(n.Disks[replicas[index]])}, replicas[0])
@@ -126,7 +126,7 @@ func TestWitnessNeedsEnoughOriginalDisksToAnswer(t *testing.T) {
 
 func TestAnswerFromDisksCountsOnlyIfTheirOwnWitnessAgrees(t *testing.T) {
 	t.Parallel()
-	n := startSizedChain(t, 4, 4)
+	n := startSizedChain(t, 4)
 	disks := n.copyDisks(slices.Concat(n.listReplicas(alpha), n.listReplicas(beta))...)
 	n.exchangeMessages()
 	n.sendFromBetaToGamma()
@@ -136,7 +136,7 @@ func TestAnswerFromDisksCountsOnlyIfTheirOwnWitnessAgrees(t *testing.T) {
 
 func TestMissingMemberOfAWitnessStopsALedgerWhenItReturns(t *testing.T) {
 	t.Parallel()
-	n := startSizedChain(t, 4, 4)
+	n := startSizedChain(t, 4)
 	n.World.RunFor(5 * time.Second)
 	replicas := n.listReplicas(beta)
 	disks := n.copyDisks(slices.Concat(n.listReplicas(alpha), replicas[1:])...)
@@ -147,14 +147,14 @@ func TestMissingMemberOfAWitnessStopsALedgerWhenItReturns(t *testing.T) {
 	n.waitForLeader(alpha)
 	n.World.RunFor(2 * time.Minute)
 	n.Start(replicas[0])
-	n.waitForStop(alpha)
+	n.waitForAlphaStop()
 }
 
 func TestTimeOfAWitnessWithoutALeaderIsCompared(t *testing.T) {
 	for _, wrong := range [][]ir.LedgerID{{alpha}, {alpha, beta}} {
 		t.Run(fmt.Sprint(wrong), func(t *testing.T) {
 			t.Parallel()
-			n := startSizedChain(t, 4, 4)
+			n := startSizedChain(t, 4)
 			n.restartChainWithout(nil, n.listReplicas(beta)[0])
 			for _, id := range wrong {
 				n.setClocks(id, time.Hour)

@@ -192,7 +192,7 @@ func TestUnreachableWitnessDelaysServiceAndStopsTheLedgerLater(t *testing.T) {
 				n.saveMessage(alpha, "undetected")
 			}
 			n.World.Heal()
-			n.waitForStop(alpha)
+			n.waitForAlphaStop()
 			n.startAll(n.listRelayers())
 			n.restoreAlpha()
 			n.exchangeMessages()

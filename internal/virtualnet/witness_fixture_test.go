@@ -81,9 +81,9 @@ func (n *pair) callAlpha() {
 	n.requireCode("", alpha, n.SignOperations(alpha, &ir.Call{Application: "lending", Input: input}))
 }
 
-func (n *pair) waitForStop(id ir.LedgerID) {
+func (n *pair) waitForAlphaStop() {
 	n.t.Helper()
-	n.waitUntil("the ledger stops", func() bool { return n.GetGateway(id) != nil && n.GetGateway(id).IsStopped() })
+	n.waitUntil("alpha stops", n.isAlphaStopped)
 }
 
 func (n *pair) waitForVerdict(id ir.MessageID) (verdict ir.Verdict) {

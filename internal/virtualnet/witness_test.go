@@ -133,7 +133,7 @@ func TestEvidenceOutlastsASkippedWitness(t *testing.T) {
 			n.startAll(n.listReplicas(beta))
 		}
 		n.World.Heal()
-		n.waitForStop(alpha)
+		n.waitForAlphaStop()
 	}
 }
 
@@ -276,7 +276,7 @@ func TestRevocationThatEndsAStopLeavesTheRestartedLedgerWaiting(t *testing.T) {
 	n.exchangeMessages()
 	n.powerOff(n.listRelayers())
 	n.restartFrom(disks)
-	n.waitForStop(alpha)
+	n.waitForAlphaStop()
 	n.World.RunFor(2250 * time.Millisecond) // The revocation becomes final between two rounds of the poll.
 	n.replaceKeys(func(first *registry.Epoch) { first.Revoked = true })
 	n.requireWait(alpha, ledger.Blocker{Ledger: beta, Reason: ledger.BlockAnswer})
