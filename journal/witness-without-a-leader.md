@@ -42,7 +42,7 @@ with the frames of the recovery's poll. It answers if enough of them are origina
 
 | Replicas per ledger | Rule | Serving, of the ledgers with every member |
 |---|---|---|
-| 4 and 6 | Before | 0 of 6, 0 of 7 |
+| 4 and 6 | Before | 0 of 6, 0 of 6 |
 | 4 and 6 | 3 of 4, 5 of 6 | 6 of 6, 7 of 7, after 7 to 8 s |
 | 4, 5 and 7, as generated | 3 of 4, 5 of 6 | **0 of 6, 0 of 5** |
 | 4, 5 and 7 | All but one, for every size | 6 of 6, 5 of 5, after 7 to 8 s |
