@@ -62,7 +62,7 @@ type Hint struct {
 	Time ir.Time
 	// Delay is how late the queue's oldest entry is.
 	Delay ir.Duration
-	// IsBlocked is set if no entry has left since the previous measurement.
+	// IsBlocked is set if no entry has left since the previous measurement, or if the entries are an outage's backlog.
 	IsBlocked bool
 	Arrivals
 }

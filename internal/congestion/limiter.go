@@ -9,14 +9,15 @@ import (
 
 // Untyped times are in seconds, and rates are in cost per second.
 const (
-	// A limit starts at a delay of onsetDelay, and aims at targetDelay.
-	onsetDelay, targetDelay = 1.1, 0.3
+	// A limit aims at targetDelay. A queue counts as late from maxExcess above that.
+	targetDelay, maxExcess = 0.3, 0.8
+	lateDelay              = targetDelay + maxExcess
 	// Besides targetDelay of its own rate, a source may keep shareTime of Arrivals.Share in the queue. That constant part
 	// makes the limited sources' rates converge.
 	shareTime, shareDecayTime = 0.2, 4.0
 	// A source removes an excess in drainTime plus its reach, but keeps minFraction of the rate at which it is served.
-	drainTime, minFraction = 1.5, 0.4
-	// A queue is assumed to serve at least minRatio of its arrivals, because its delay is noisy.
+	drainTime, minFraction = 1.0, 0.4
+	// A short queue is assumed to serve at least minRatio of its arrivals, because its delay is noisy.
 	minRatio = 0.4
 	// No limit is below freeRate, divided by floorBase for each second of delay, or below minRate.
 	freeRate, floorBase, minRate = 1024.0, 8.0, 4.0
@@ -27,8 +28,8 @@ const (
 )
 
 const (
-	// A limit starts if a delay is the highest of onsetWindow, and the queue has been late for minOnsetDuration.
-	minOnsetDuration, onsetWindow ir.Duration = 950, 5000
+	// A limit starts if a delay is the highest of onsetWindow, and the queue has not been empty for minOnsetDuration.
+	minOnsetDuration, onsetWindow ir.Duration = 1700, 5000
 	// rateWindow is the interval over which rates are measured.
 	rateWindow ir.Duration = 3000
 	// A hint is valid for quietTimeout. A limit ends after releaseTimeout without a late hint and without a refusal.
@@ -41,6 +42,13 @@ const (
 	jitterFactor, jitterSampleCount, maxJitter = 2, 6, 0.6
 	historyLength                              = 2 * ir.Minute
 )
+
+// onset is the delay at which a limit starts, and by how much it must have grown within onsetWindow.
+type onset struct{ delay, growth float64 }
+
+// A false limit costs more than a short queue, because a producer's other messages wait too. Around an outage, resends and
+// backlogs form queues, and they yield without a limit.
+var normalOnset, outageOnset = onset{delay: 1.5, growth: 0.1}, onset{delay: 4, growth: 2}
 
 // limiter is a source's state about one queue, from its first hint until it has been quiet for releaseTimeout.
 type limiter struct {
@@ -75,7 +83,7 @@ type limiter struct {
 }
 
 // addHint takes a new measurement. One with a Delay of 0 stands for the absence of a hint.
-func (l *limiter) addHint(hint Hint, now ir.Time) {
+func (l *limiter) addHint(hint Hint, start onset, now ir.Time) {
 	delay, previous := toSeconds(hint.Delay), l.hint
 	if l.hint = hint; hint.Delay == 0 {
 		l.hint.Arrivals, delay = previous.Arrivals, toSeconds(MinDelay)/2
@@ -98,7 +106,7 @@ func (l *limiter) addHint(hint Hint, now ir.Time) {
 	l.updateBaseline(delay, now)
 	if l.rate > 0 { // A single late sample is no reason for a cut.
 		l.adjustRate(min(delay, l.delays[max(len(l.delays)-2, 0)].value), now)
-	} else if l.isGrowing() && l.admitted.getRate(now, rateWindow, now) > l.share {
+	} else if l.isGrowing(start) && l.admitted.getRate(now, rateWindow, now) > l.share {
 		l.adjustRate(delay, now)
 	}
 }
@@ -117,7 +125,7 @@ func (l *limiter) updateBaseline(delay float64, now ir.Time) {
 	switch {
 	case l.rate > 0 && (isIndependent || isCut && toSeconds(now.Sub(l.plateau.startedAt)) > timeout):
 		l.baseline, l.plateau = l.plateau.meanDelay, plateau{}
-	case l.rate > 0 && l.baseline > 0 && delay > l.getTarget()+onsetDelay-targetDelay: // The higher rate has raised the delay.
+	case l.rate > 0 && l.baseline > 0 && delay > l.getTarget()+maxExcess: // The higher rate has raised the delay.
 		l.baseline, l.timeoutExponent = 0, min(l.timeoutExponent+2, 4)
 	default:
 		l.baseline = min(l.baseline, delay)
@@ -125,7 +133,7 @@ func (l *limiter) updateBaseline(delay float64, now ir.Time) {
 }
 
 // isGrowing tells an overload from a stall or an outage, after which the delay starts high and falls.
-func (l *limiter) isGrowing() bool {
+func (l *limiter) isGrowing(start onset) bool {
 	last, earlier := l.delays.getLast(), l.delays[:len(l.delays)-1]
 	standing := l.delays
 	for index, p := range l.delays {
@@ -133,7 +141,8 @@ func (l *limiter) isGrowing() bool {
 			standing = l.delays[index+1:]
 		}
 	}
-	return last.value >= l.getTarget()+onsetDelay-targetDelay && last.time.Sub(standing[0].time) >= minOnsetDuration &&
+	return last.value >= max(l.getTarget()+maxExcess, l.baseline+start.delay) && last.value >= standing[0].value+start.growth &&
+		last.time.Sub(standing[0].time) >= minOnsetDuration &&
 		earlier.getLast().value >= last.value/2 &&
 		!slices.ContainsFunc(earlier, func(p point) bool { return p.value >= last.value })
 }
@@ -148,9 +157,11 @@ func (l *limiter) adjustRate(delay float64, now ir.Time) {
 	for _, p := range l.delays.getSince(min(now.Add(-rateWindow), l.delays[max(len(l.delays)-2, 0)].time)) {
 		served = append(served, point{p.time, -l.admitted.getCostSince(getPosition(p), pastRate)})
 	}
-	servedRate := max(served.computeSlope(), minRatio*pastRate)
+	servedRate := max(served.computeSlope(), pastRate*minRatio/max(delay/(2*lateDelay), 1))
 	window := servedRate*(l.reach+l.getTarget()) + shareTime*float64(l.hint.Share)
-	rate := servedRate + (window-l.admitted.getCostSince(position, pastRate))/(drainTime+l.reach)
+	// A higher rate cannot fill a gap in what is on its way already. It would only form the next queue.
+	inFlight := max(l.admitted.getCostSince(position, pastRate), servedRate*l.reach)
+	rate := servedRate + (window-inFlight)/(drainTime+l.reach)
 	// A probe overshoots by its growth in one response time, so none starts while a queue is near the target.
 	floor, isLate := getFloor(delay-l.baseline), delay > (l.baseline+toSeconds(MinDelay)+l.getTarget())/2
 	l.isAtFloor = isLate && rate < floor
@@ -164,7 +175,7 @@ func (l *limiter) adjustRate(delay float64, now ir.Time) {
 func getFloor(delay float64) float64 { return max(freeRate*math.Pow(floorBase, -delay), minRate) }
 
 func (l *limiter) recordRefusal(now ir.Time) {
-	if !l.isFixed && l.rate > getFloor(onsetDelay) {
+	if !l.isFixed && l.rate > getFloor(lateDelay) {
 		l.starvedSince = 0
 	} else if l.starvedSince == 0 || now.Sub(l.refusedAt) > releaseTimeout {
 		l.starvedSince = now
@@ -187,7 +198,7 @@ func (l *limiter) advance(now ir.Time) (isNeeded bool) {
 		l.rate, l.debts = 0, debts{}
 	case quietDuration > quietTimeout:
 		responseCount := toSeconds(quietDuration) / (drainTime + min(l.reach, maxProbeReach))
-		l.rate = min(max(l.rate, getFloor(onsetDelay))*math.Exp(probeRate*responseCount*toSeconds(now.Sub(l.advancedAt))), maxRate)
+		l.rate = min(max(l.rate, getFloor(lateDelay))*math.Exp(probeRate*responseCount*toSeconds(now.Sub(l.advancedAt))), maxRate)
 	}
 	l.advancedAt = now
 	return l.rate > 0 || now.Sub(l.hintedAt) < releaseTimeout

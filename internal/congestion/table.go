@@ -12,6 +12,11 @@ import (
 const (
 	// MaxReach is the longest time to a queue at which a limit still has a timely effect. A challenge window exceeds it.
 	MaxReach = 30 * ir.Second
+	// outageDuration is how long after a link's stop or its end the queues are attributed to resends and backlogs.
+	outageDuration = ir.Minute
+	// A transaction passes if limited queues carry less than minLimitedFraction of it and are at most maxToleratedDelay late.
+	// A refusal would delay far more messages than those queues do.
+	minLimitedFraction, maxToleratedDelay = 0.25, 6 * ir.Second
 	// rateLimitFraction leaves a part of a link's rate_limit to acknowledgements and resends.
 	rateLimitFraction = 15.0 / 16
 )
@@ -53,6 +58,8 @@ type Table struct {
 	limiters map[Queue]*limiter
 	// now is the time of the last Advance.
 	now ir.Time
+	// outageOnset applies before outageUntil.
+	outageUntil ir.Time
 }
 
 // IsEmpty reports whether no queue has a limit or a recent hint.
@@ -74,19 +81,26 @@ func (t *Table) openLimiter(queue Queue, now ir.Time) *limiter {
 
 // SetHints adapts the limits to hints, which are all late queues of ledger. It ignores a repeated measurement.
 func (t *Table) SetHints(ledger ir.LedgerID, hints []Hint, now ir.Time) {
+	start := normalOnset
+	if now < t.outageUntil {
+		start = outageOnset
+	}
 	for _, hint := range hints {
 		l := t.openLimiter(hint.Queue, now)
 		if l.isListed = true; l.hint.Time != hint.Time {
-			l.addHint(hint, now)
+			l.addHint(hint, start, now)
 		}
 	}
 	for queue, l := range t.limiters {
 		if queue.Ledger == ledger && !l.isListed && l.hint.Delay > 0 {
-			l.addHint(Hint{}, now)
+			l.addHint(Hint{}, start, now)
 		}
 		l.isListed = false
 	}
 }
+
+// RecordOutage notes that a link anywhere in the network has stopped or resumed.
+func (t *Table) RecordOutage(now ir.Time) { t.outageUntil = now.Add(outageDuration) }
 
 // Advance must be called a few times per second.
 func (t *Table) Advance(now ir.Time) {
@@ -112,11 +126,21 @@ func (t *Table) findLimiter(load Load, now ir.Time) *limiter {
 	return t.limiters[load.Queue]
 }
 
-// Check returns the longest wait of client for any of loads, or nil.
-func (t *Table) Check(client string, loads []Load, now ir.Time) (refusal *Refusal) {
+// Check returns the longest wait of client for any of loads, or nil. totalCost is that of the whole transaction.
+func (t *Table) Check(client string, loads []Load, totalCost float64, now ir.Time) (refusal *Refusal) {
+	var limitedCost float64
+	for _, load := range loads {
+		if l := t.limiters[load.Queue]; l != nil && l.rate > 0 && !l.isFixed {
+			limitedCost += load.Cost
+		}
+	}
 	for _, load := range loads {
 		l := t.findLimiter(load, now)
 		if l == nil || l.rate == 0 {
+			continue
+		}
+		if !l.isFixed && limitedCost < minLimitedFraction*totalCost && l.hint.Delay <= maxToleratedDelay {
+			delete(l.debts.byClient, client)
 			continue
 		}
 		wait, rate := l.debts.getWait(client, l.rate, now)
@@ -154,7 +178,7 @@ func (t *Table) ListQueues(now ir.Time) (statuses []Status) {
 			status.Rate = l.rate
 			status.IsStarving = l.starvedSince != 0 && l.refusedAt.Sub(l.starvedSince) >= starvationTimeouts[l.isFixed]
 		}
-		if status.Rate > 0 || toSeconds(status.Delay) >= onsetDelay {
+		if status.Rate > 0 || toSeconds(status.Delay) >= lateDelay {
 			statuses = append(statuses, status)
 		}
 	}

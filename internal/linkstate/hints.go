@@ -9,6 +9,9 @@ import (
 	"github.com/fallowmere/hopgate/registry"
 )
 
+// maxBacklogGrowth is how far the delay of an outage's backlog may rise again before it counts as an overload.
+const maxBacklogGrowth = 5 * ir.Second
+
 // scheduleHintTick measures the queues again halfway between two ticks.
 func (s *session) scheduleHintTick() {
 	s.monitor.env.After(tickInterval/2, func() {
@@ -24,6 +27,7 @@ func (s *session) scheduleHintTick() {
 func (s *session) measureQueues() {
 	self, limits := s.monitor.config.Ledger, s.gateway.GetLimits()
 	previous := s.hints
+	s.noteOutages()
 	s.hints = nil
 	addHint := func(hint congestion.Hint) {
 		if hint.Delay >= congestion.MinDelay && len(s.hints) < maxReportCount {
@@ -42,11 +46,13 @@ func (s *session) measureQueues() {
 		for _, link := range peer.links {
 			switch {
 			case link.detector.fault.IsStopped():
+				link.backlogDelay = ir.Duration(ir.Never)
 			case peer.heardAt > s.measuredAt:
+				link.updateBacklog()
 				for queue, kind := range [queueCount]congestion.Kind{deliveryQueue: congestion.KindLink, claimQueue: congestion.KindClaim} {
 					addHint(congestion.Hint{
 						Queue: congestion.Queue{Kind: kind, Link: link.id}, Time: peer.heardAt, Delay: link.sample[queue].delay,
-						IsBlocked: link.sample[queue].position == link.hinted[queue].position,
+						IsBlocked: link.backlogDelay > 0 || link.sample[queue].position == link.hinted[queue].position,
 					})
 				}
 				link.hinted = link.sample
@@ -58,6 +64,30 @@ func (s *session) measureQueues() {
 	s.measuredAt = s.now
 	limits.SetHints(self, s.hints, s.now)
 	limits.Advance(s.now)
+}
+
+// updateBacklog ends the backlog of a stop once it has drained, or has grown by maxBacklogGrowth.
+func (l *outboundLink) updateBacklog() {
+	delay := l.sample.getDelay()
+	if l.backlogDelay = min(l.backlogDelay, delay); delay < maxNormalDelay || delay > l.backlogDelay+maxBacklogGrowth {
+		l.backlogDelay = 0
+	}
+}
+
+// noteOutages tells the limits when the number of stopped links has changed.
+func (s *session) noteOutages() {
+	var count int
+	for _, advertised := range s.database.advertisements {
+		for _, report := range advertised.reports {
+			if report.Fault.IsStopped() {
+				count++
+			}
+		}
+	}
+	if count != s.stoppedCount {
+		s.stoppedCount = count
+		s.gateway.GetLimits().RecordOutage(s.now)
+	}
 }
 
 // appendLinkHints repeats the hints of link in previous.

@@ -39,6 +39,8 @@ type outboundLink struct {
 	detector  detector
 	// hinted is the sample of the last measureQueues.
 	hinted sample
+	// backlogDelay is the lowest delay since a stop, or 0 once that backlog has ended.
+	backlogDelay ir.Duration
 }
 
 func findNeighbour(neighbours []*neighbour, ledger ir.LedgerID) *neighbour {

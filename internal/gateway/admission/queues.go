@@ -61,6 +61,13 @@ func (p *pathLoads) addLoad(added pathLoad) {
 	p.loads[index].cost += added.cost
 }
 
+func (p *pathLoads) getCost() (cost float64) {
+	for _, load := range p.loads {
+		cost += load.cost
+	}
+	return cost
+}
+
 func (p *pathLoads) addLoads(added pathLoads, factor float64) {
 	for _, load := range added.loads {
 		p.addLoad(pathLoad{path: load.path, count: factor * load.count, cost: factor * load.cost})
@@ -89,7 +96,7 @@ func (c *Controller) admitLoads(transaction *ir.ClientTransaction, now ir.Time) 
 		}
 	}
 	loads := c.listLoads(paths)
-	if refusal := view.limits.Check(client, loads, now); refusal != nil {
+	if refusal := view.limits.Check(client, loads, paths.getCost(), now); refusal != nil {
 		return c.describeRefusal(refusal, transaction)
 	}
 	if view.limits.Charge(client, loads, now); len(loads) > 0 || hasCall {
