@@ -49,7 +49,12 @@ Three times that long was the first choice. A source with 12 s of finality then 
 
 `experiments/outage-drain`, 10 ledgers in virtual time with unlimited CPUs, 2,000 messages/s. The busiest destination, which has 6 s of finality, is down for 90 s:
 
-(measured below)
+| | Before | Three floors | **One floor, and the fixes below** |
+|---|---|---|---|
+| New unordered messages from 2 s after the outage: over 500 ms, of about 11,100 | 5,384 | 1,649 | 205 |
+| Their p99 | 11.1 s | 3.5 s | 0.66 s |
+| The last second with a median above 500 ms | 22 | 8 | 2 |
+| Of a backlog of 31,500, 10% remain after | 24 s | 16 s | 19 s |
 
 What remains in the outbox is the traffic that was inside a challenge window before the stopped link. No source can hold that back.
 
@@ -75,7 +80,7 @@ One controller, `internal/pacing`, serves sources and relayers. Its input has th
 
 - **A pace without evidence fed a hub that passes only probes**: 12,002 attempts instead of at most 4,750. Over a path that has lost the message, the pace now also needs settled resends.
 - **An ordered channel never recovered from a full `early_bytes`.** The batch that filled a gap also had the successors of the stored messages. Those were examined only at the end of the block, so the successors were dropped
-  and opened the next gap. Larger batches made that certain. An arrival now executes the ready messages first.
+  and opened the next gap. The larger batches of paced resends exposed that in an existing test. An arrival now executes the ready messages first.
 - **Every outage ended in slow growth.** The queue of the outbox's own backlog counted against the pace. A pace now starts once its link has none.
 - **The base rate alone was an overload**: 250/s on each of 60 ledgers is half the peak. It is now 3,000/s for the network.
 - **A link that resumed reported the outage's length as its delay**, and new messages took detours of 17 s to avoid a wait of 2 s. It reports the wait of a new batch now.

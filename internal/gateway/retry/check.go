@@ -68,7 +68,8 @@ func (s *Scheduler) getTimeout(group *Group, path ir.Path, sentAt ir.Time) ir.Du
 	if group.Expiry.MinTimeout < 4*timeout {
 		timeout -= 2 * s.sumBlockIntervals(path)
 	}
-	reportedDelay := min(2*s.summarizeLinks(path).delay, maxDelayedSilence)
+	links := s.summarizeLinks(path)
+	reportedDelay := min(2*(links.delay+links.answerDelay), maxDelayedSilence)
 	return timeout + min(s.getOutageDelay(path, sentAt)+reportedDelay, group.Expiry.MinTimeout/4)
 }
 

@@ -122,8 +122,8 @@ type linkSummary struct {
 	condition condition
 	// stoppedAt is the start of the latest stop among the links that are stopped now, or 0.
 	stoppedAt ir.Time
-	// delay is the sum of the slow links' delays.
-	delay ir.Duration
+	// delay is the sum of the delays of the path's slow links, and answerDelay that of its reverse.
+	delay, answerDelay ir.Duration
 	// hasBeenLate is set if a link is slow, or is stopped in a relapse.
 	hasBeenLate  bool
 	failureCount int
@@ -143,22 +143,22 @@ func (s *Scheduler) summarizeLinks(path ir.Path) linkSummary {
 }
 
 func (s *Scheduler) computeSummary(path ir.Path) (summary linkSummary) {
-	addLink := func(link *linkRecord, ifStopped condition) {
+	addLink := func(link *linkRecord, ifStopped condition, delay *ir.Duration) {
 		switch {
 		case link.isStopped():
 			summary.condition, summary.stoppedAt = max(summary.condition, ifStopped), max(summary.stoppedAt, link.StoppedAt)
 			summary.hasBeenLate = summary.hasBeenLate || link.IsRelapse
 		case link.hasFault():
 			summary.condition, summary.hasBeenLate = max(summary.condition, conditionDegraded), true
-			summary.delay += link.getDelay()
+			*delay += link.getDelay()
 		}
 	}
 	for _, id := range path.Links() {
 		if link := s.state.Links[id]; link != nil {
 			summary.failureCount += link.FailureCount
-			addLink(link, conditionDown)
+			addLink(link, conditionDown, &summary.delay)
 		}
-		addLink(s.state.Links[id.Reverse()], conditionOneWay)
+		addLink(s.state.Links[id.Reverse()], conditionOneWay, &summary.answerDelay)
 	}
 	return summary
 }

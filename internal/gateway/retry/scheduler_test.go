@@ -262,6 +262,15 @@ func TestSlowLinkIsLeftOnlyForAPathWithoutAQueue(t *testing.T) {
 	}
 }
 
+func TestSlowAcknowledgementsCauseNoDetour(t *testing.T) {
+	f := newFixture(t)
+	f.reportFault(ir.LinkStalled, 0, "twin")
+	f.ApplyLinkReport(&ir.LinkReport{Link: f.getPath("hub")[1].Reverse(), Reporter: 2, Fault: ir.LinkSlow, Delay: ir.Minute})
+	if actual := f.describeMessage(f.saveMessage(ir.Hour, 0)); actual != "sent: hub" {
+		t.Fatalf("the message is %q, expected %q", actual, "sent: hub")
+	}
+}
+
 func TestReportInEveryBlockCausesOneSearchPerInterval(t *testing.T) {
 	f := newFixture(t)
 	group := f.stream.FindGroup(f.saveMessage(ir.Hour, 0))
