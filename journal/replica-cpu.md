@@ -14,6 +14,7 @@ No line of `Apply` outside SHA-256 has more than 0.7%. The samples are on the fi
 
 `BenchmarkReplay` now packs eight blocks into an entry, appends it to the log, stores deltas, times the commits, and has random payloads. The builds replay one recording at the same time on
 one CPU. Each cell lists such runs on different CPUs. Two builds with equal work differ by about 0.5% of the total, so the smaller rows are not proved by it.
+Every replay below reached the recorded state digests. Since [forwarded covers](forwarded-covers.md) a digest depends on how blocks form entries, so the benchmark now compares the ledgers' totals.
 
 ## Changes
 

@@ -102,3 +102,11 @@ func TestEverySetOperationAgreesWithABitmap(t *testing.T) {
 		}
 	}
 }
+
+func TestRunDoesNotWrapAroundToZero(t *testing.T) {
+	var set Set
+	set.Add(math.MaxUint64)
+	if set.Add(0); set.Minimum() != 0 || set.Maximum() != math.MaxUint64 {
+		t.Fatalf("the set is %+v, expected 0 and the highest sequence", set)
+	}
+}

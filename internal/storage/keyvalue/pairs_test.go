@@ -2,6 +2,8 @@ package keyvalue
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -54,5 +56,31 @@ func TestCompactionsAreScheduled(t *testing.T) {
 	}
 	if count := pairs.db.Metrics().Compact.Count; count < 4 {
 		t.Fatalf("300 commits caused %d compactions, expected at least 4", count)
+	}
+}
+
+func TestScanAndCommitHaveEveryKeyOfSeveralGroups(t *testing.T) {
+	pairs := openTestPairs(t)
+	var expected []string
+	for index := range 3 * maxNewKeys {
+		key := fmt.Append(nil, "key-", index)
+		pairs.Get(key) // A deletion then forgets the write.
+		if pairs.Set(key, []byte("value")); index%3 == 0 {
+			pairs.Delete(key)
+		} else {
+			expected = append(expected, string(key))
+		}
+	}
+	slices.Sort(expected)
+	for range 2 {
+		var keys []string
+		pairs.Scan(nil, nil, func(key, _ []byte) bool {
+			keys = append(keys, string(key))
+			return true
+		})
+		if !slices.Equal(keys, expected) {
+			t.Fatalf("the scan has %d keys that differ from the %d expected", len(keys), len(expected))
+		}
+		commitPairs(t, pairs)
 	}
 }
