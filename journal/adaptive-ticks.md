@@ -35,6 +35,7 @@ So the interval is the only lever. In the model, 40 ms gives 112 ms for 9.7 core
 | The target | A utilization that rises with the interval: 60% at 56 ms, 86% at 140 ms | 60% at any interval. From 140 to 196 ms frees 3% of 32 cores and costs 110 ms of p99 |
 | The rule | The level is a fixed function of the load, with hysteresis | An integrating controller. Sixty of them on one machine can drift to any mix of intervals with the same total |
 | The shortest interval | 0.8 of the configured one, if batches average over 6 messages | As short as idle cores allow: most of the CPU at 3,000/s is per tick. A threshold of admitted work, my first rule: a delivery's fixed part made every hub count as busy |
+| A slow disk | Log writes of 30 ms end the shortest interval. With `--block-interval 45ms`, a message wrote 13.2 KB instead of 11.6, and after 20 s late commits raised the p99 from 168 to over 300 ms | Counting I/O wait as busy. It depends on the number of cores, and a longer interval saves few further bytes |
 | Steps | About 1.3 times. A heartbeat tells producers the tick's time on the leader's clock | Doubling, which let a producer keep its phase. One step changed the load by more than any useful hysteresis |
 | Whose load | The busiest of the leader's loop, its machine, and its second-busiest follower's machine | The leader's alone: balancing moves it to the idlest machine, and followers do most of the work. The followers' mean (f50ca693): on 16 × 2 cores it left machines 8 to 42% idle, and the hubs' replicas starved on the busiest |
 | A step of the load | Its level in one window, if the rate of messages has grown by half | Any busy second. One hiccup would then cost ten slow seconds |

@@ -342,6 +342,7 @@ func (r *Replica) startLogWrite() {
 		}
 		c.isWriting = false
 		r.balancer.lastWriteDuration, r.balancer.lastWriteAt = r.env.Elapsed()-c.writeStartedAt, r.env.Elapsed()
+		r.proposer.scheduler.RecordLogWrite(r.balancer.lastWriteDuration)
 		r.recordWrittenState(state)
 		r.election.probe.handleWriteEnd(r)
 		c.writtenIndex = r.getLastIssuedIndex()

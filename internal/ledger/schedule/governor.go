@@ -6,34 +6,9 @@ import (
 	"github.com/fallowmere/hopgate/internal/actor"
 )
 
-// The p99 overhead is about two intervals plus the waits for a CPU, and the CPU for ticks is inversely proportional to
-// the interval. Each further step of the interval therefore costs more latency and frees less CPU, so it needs a
-// busier machine. The level is a fixed function of the load, with hysteresis: ledgers that share a machine need no
-// coordination to agree on it. journal/adaptive-ticks.md has the measurements.
-var levels = [...]struct {
-	// percent of the configured interval is the time between ticks.
-	percent time.Duration
-	// maxPressure is the utilization above which the next level is better.
-	maxPressure float64
-}{{80, 0.60}, {100, 0.67}, {125, 0.73}, {160, 0.79}, {200, 0.86}, {280, 0.93}, {400, 2}}
-
 const (
-	// baseLevel has the configured interval. The level below it needs a known load and traffic.
-	baseLevel, maxLevel = 1, len(levels) - 1
 	// hysteresis exceeds what one step changes the pressure.
 	hysteresis = 0.07
-	// The groups' thresholds are spread over thresholdSpread, so that a shared machine's load changes in small steps.
-	thresholdSpread = 0.04
-	// A longer interval can save no more than the waits for a CPU. It adds at most this percentage of the configured
-	// interval per unit of actor.Load.RunQueueRatio, however busy other programs keep the machine.
-	percentPerRunQueueRatio = 45
-	// Nor does it exceed the configured one by more than delayFactor times the publication delay above ordinaryDelay.
-	// The waits of a small network beside other programs are long compared with its work, and still short.
-	// A sample counts as at most maxDelay.
-	delayFactor, ordinaryDelay, maxDelay = 20, 2500 * time.Microsecond, 50 * time.Millisecond
-	// If the network fills a machine, its queues grow. At fullUtilization with short delays, other programs take whatever
-	// CPU a longer interval would free, so fullDelayFactor applies.
-	fullUtilization, fullDelayFactor = 0.98, 5
 	// sampleWeight is the weight of a window in the moving averages.
 	sampleWeight = 0.3
 	// A load counts without its average, less burstMargin, in its second window, or if the rate of messages has grown by
@@ -44,6 +19,10 @@ const (
 	// The cost of a tick is per batch, and its gain per message. The shortest interval starts at a mean of
 	// busyBatchSize messages per transaction that has any, and ends below quietBatchSize.
 	busyBatchSize, quietBatchSize = 6, 4
+	// Each tick adds evidence to the logs, so it also ends at a mean log write of slowWriteTime, and starts only below half
+	// of that. Every ledger on a full disk sees this, whereas only one with a short finality delay gets late blocks.
+	// A write counts as at most maxWriteTime.
+	slowWriteTime, maxWriteTime = 30 * time.Millisecond, 100 * time.Millisecond
 
 	// A block is late if its Apply starts maxOrdinaryLag after its finality. Late blocks reveal what the load omits,
 	// such as a virtual machine's neighbours. They are counted, because a stall, however long, then affects one window.
@@ -73,19 +52,11 @@ type window struct {
 	totalDelay               time.Duration
 }
 
-// observation is the load of a window, or a moving average of several.
-type observation struct {
-	actor.Load
-	// delay is the mean time in seconds from a block's finality to its publication. Without any it is maxDelay.
-	delay float64
-}
-
-// governor chooses the index in levels.
+// governor decides when the index in levels changes.
 type governor struct {
-	level int
-	// thresholdOffset is added to each maxPressure.
-	thresholdOffset         float64
-	interval, finalityDelay time.Duration
+	thresholds
+	level         int
+	finalityDelay time.Duration
 
 	window window
 	// overloadedCount is the number of consecutive overloaded windows at this level.
@@ -93,6 +64,7 @@ type governor struct {
 	// The means are moving averages, and the rates per second. meanLoad.Cores is 0 while the load is unknown.
 	meanLoad, lastLoad             observation
 	meanMessageRate, meanBatchRate float64
+	meanWriteTime                  time.Duration
 
 	// calmSince is the last change of the level or the end of the last window that did not allow a lower one.
 	calmSince time.Duration
@@ -104,8 +76,8 @@ type governor struct {
 
 func newGovernor(config Config, now time.Duration) governor {
 	return governor{
-		level: baseLevel, thresholdOffset: (spreadGroup(config.Group) - 0.5) * thresholdSpread,
-		interval: config.Interval, finalityDelay: config.FinalityDelay, window: window{startedAt: now}, calmSince: now + config.FinalityDelay,
+		level: baseLevel, thresholds: newThresholds(config),
+		finalityDelay: config.FinalityDelay, window: window{startedAt: now}, calmSince: now + config.FinalityDelay,
 	}
 }
 
@@ -125,6 +97,19 @@ func (g *governor) addLag(lag time.Duration) {
 func (g *governor) addPublication(delay time.Duration) {
 	g.window.publicationCount++
 	g.window.totalDelay += min(max(delay, 0), maxDelay)
+}
+
+func (g *governor) addLogWrite(duration time.Duration) {
+	g.meanWriteTime += (min(duration, maxWriteTime) - g.meanWriteTime) / 8
+}
+
+// allowsShortestInterval reports whether the level below baseLevel may start or, if it is the current one, continue.
+func (g *governor) allowsShortestInterval(load observation) bool {
+	batchSize, writeTime := float64(busyBatchSize), slowWriteTime/2
+	if g.level < baseLevel {
+		batchSize, writeTime = quietBatchSize, slowWriteTime
+	}
+	return load.Cores > 0 && g.meanMessageRate > batchSize*g.meanBatchRate && g.meanWriteTime < writeTime
 }
 
 // advance ends the window if it is long enough. Only then does it call getLoad.
@@ -159,31 +144,6 @@ func (g *governor) updateMeans(load observation, messageRate, batchRate float64)
 	mix(&g.meanLoad.LoopBusyFraction, load.LoopBusyFraction)
 }
 
-// findLevel returns the level for load, with margin added to its pressures.
-func (g *governor) findLevel(load observation, margin float64) int {
-	factor := float64(delayFactor)
-	if load.Utilization >= fullUtilization {
-		factor = fullDelayFactor
-	}
-	maxPercent := min(float64(levels[0].percent)+percentPerRunQueueRatio*load.RunQueueRatio,
-		100+100*factor*max(load.delay-ordinaryDelay.Seconds(), 0)/g.interval.Seconds())
-	if margin > 0 {
-		maxPercent *= 1 + 2*margin
-	}
-	// A process that fills its cores by itself waits for its own work, which is in no run queue of the kernel.
-	ownPressure := load.LoopBusyFraction
-	if load.Cores > 0 {
-		ownPressure = max(ownPressure, load.OwnCores/load.Cores)
-	}
-	for level, current := range levels[:maxLevel] {
-		limit := current.maxPressure + g.thresholdOffset - margin
-		if ownPressure <= limit && (load.Utilization <= limit || float64(levels[level+1].percent) > maxPercent) {
-			return level
-		}
-	}
-	return maxLevel
-}
-
 func (g *governor) updateLevel(load observation, now time.Duration) {
 	if g.overloadedCount++; overloadedDivisor*g.window.lateCount <= max(g.window.sampleCount, minSampleCount) {
 		g.overloadedCount = 0
@@ -197,8 +157,8 @@ func (g *governor) updateLevel(load observation, now time.Duration) {
 		neededLevel = min(max(neededLevel, g.level+overloadedStepCount), maxLevel)
 	}
 	allowedLevel := max(g.findLevel(g.meanLoad, hysteresis), g.findLevel(load, 0))
-	if load.Cores == 0 || g.meanMessageRate <= busyBatchSize*g.meanBatchRate {
-		allowedLevel = max(allowedLevel, baseLevel)
+	if !g.allowsShortestInterval(load) {
+		neededLevel, allowedLevel = max(neededLevel, baseLevel), max(allowedLevel, baseLevel)
 	}
 	if allowedLevel >= g.level || calmDivisor*g.window.lateCount > g.window.sampleCount {
 		g.calmSince = max(g.calmSince, now)
@@ -206,8 +166,6 @@ func (g *governor) updateLevel(load observation, now time.Duration) {
 	switch {
 	case neededLevel > g.level:
 		g.raiseLevel(neededLevel, now)
-	case g.level < baseLevel && (load.Cores == 0 || g.meanMessageRate <= quietBatchSize*g.meanBatchRate):
-		g.level, g.loweredAt = baseLevel, 0
 	case g.level > 0 && now-g.calmSince >= minHoldTime<<g.failureCounts[g.level-1]:
 		// It falls half of the distance to allowedLevel, but skips no hold time.
 		level := g.level - 1

@@ -136,6 +136,21 @@ func TestShortestIntervalEndsWithTheTraffic(t *testing.T) {
 	}
 }
 
+func TestShortestIntervalEndsOnASlowDisk(t *testing.T) {
+	leader, calm := newTestLeader(Config{}), actor.Load{Cores: 2, Utilization: 0.2}
+	for _, step := range []struct {
+		writeTime                 time.Duration
+		writeCount, expectedLevel int
+	}{{2, 20, 0}, {5000, 1, 0}, {60, 20, baseLevel}, {20, 20, baseLevel}, {2, 20, 0}} {
+		for range step.writeCount {
+			leader.addLogWrite(step.writeTime * time.Millisecond)
+		}
+		if leader.runUntil(leader.now+time.Minute, calm, getNoLag); leader.level != step.expectedLevel {
+			t.Errorf("after writes of %d ms the level is %d, expected %d", step.writeTime, leader.level, step.expectedLevel)
+		}
+	}
+}
+
 func TestOneBusySecondKeepsTheLevel(t *testing.T) {
 	leader, calm := newTestLeader(Config{}), actor.Load{Cores: 2, Utilization: 0.5, RunQueueRatio: 0.4}
 	leader.runUntil(20*time.Second, calm, getNoLag)

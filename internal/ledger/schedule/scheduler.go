@@ -88,6 +88,9 @@ func (s *Scheduler) RecordApplyLag(lag time.Duration) { s.governor.addLag(lag) }
 // RecordPublication reports the time from a block's finality to its certificate.
 func (s *Scheduler) RecordPublication(delay time.Duration) { s.governor.addPublication(delay) }
 
+// RecordLogWrite reports the duration of a write of the leader's log.
+func (s *Scheduler) RecordLogWrite(duration time.Duration) { s.governor.addLogWrite(duration) }
+
 // RecordBlock reports that a block was closed, for its Interim deadline or else for its Regular one.
 func (s *Scheduler) RecordBlock(now time.Duration, isInterim bool) {
 	s.lastBlockAt = now

@@ -1,0 +1,78 @@
+package schedule
+
+import (
+	"time"
+
+	"github.com/fallowmere/hopgate/internal/actor"
+)
+
+// The p99 overhead is about two intervals plus the waits for a CPU, and the CPU for ticks is inversely proportional to
+// the interval. Each further step of the interval therefore costs more latency and frees less CPU, so it needs a
+// busier machine. The level is a fixed function of the load, with hysteresis: ledgers that share a machine need no
+// coordination to agree on it. journal/adaptive-ticks.md has the measurements.
+var levels = [...]struct {
+	// percent of the configured interval is the time between ticks.
+	percent time.Duration
+	// maxPressure is the utilization above which the next level is better.
+	maxPressure float64
+}{{80, 0.60}, {100, 0.67}, {125, 0.73}, {160, 0.79}, {200, 0.86}, {280, 0.93}, {400, 2}}
+
+const (
+	// baseLevel has the configured interval. The level below it needs a known load and traffic.
+	baseLevel, maxLevel = 1, len(levels) - 1
+	// The groups' thresholds are spread over thresholdSpread, so that a shared machine's load changes in small steps.
+	thresholdSpread = 0.04
+	// A longer interval can save no more than the waits for a CPU. It adds at most this percentage of the configured
+	// interval per unit of actor.Load.RunQueueRatio, however busy other programs keep the machine.
+	percentPerRunQueueRatio = 45
+	// Nor does it exceed the configured one by more than delayFactor times the publication delay above ordinaryDelay.
+	// The waits of a small network beside other programs are long compared with its work, and still short.
+	// A sample counts as at most maxDelay.
+	delayFactor, ordinaryDelay, maxDelay = 20, 2500 * time.Microsecond, 50 * time.Millisecond
+	// If the network fills a machine, its queues grow. At fullUtilization with short delays, other programs take whatever
+	// CPU a longer interval would free, so fullDelayFactor applies.
+	fullUtilization, fullDelayFactor = 0.98, 5
+)
+
+// observation is the load of a window, or a moving average of several.
+type observation struct {
+	actor.Load
+	// delay is the mean time in seconds from a block's finality to its publication. Without any it is maxDelay.
+	delay float64
+}
+
+// thresholds maps a load to a level for one ledger.
+type thresholds struct {
+	// offset is added to each maxPressure.
+	offset   float64
+	interval time.Duration
+}
+
+func newThresholds(config Config) thresholds {
+	return thresholds{offset: (spreadGroup(config.Group) - 0.5) * thresholdSpread, interval: config.Interval}
+}
+
+// findLevel returns the level for load, with margin added to its pressures.
+func (t *thresholds) findLevel(load observation, margin float64) int {
+	factor := float64(delayFactor)
+	if load.Utilization >= fullUtilization {
+		factor = fullDelayFactor
+	}
+	maxPercent := min(float64(levels[0].percent)+percentPerRunQueueRatio*load.RunQueueRatio,
+		100+100*factor*max(load.delay-ordinaryDelay.Seconds(), 0)/t.interval.Seconds())
+	if margin > 0 {
+		maxPercent *= 1 + 2*margin
+	}
+	// A process that fills its cores by itself waits for its own work, which is in no run queue of the kernel.
+	ownPressure := load.LoopBusyFraction
+	if load.Cores > 0 {
+		ownPressure = max(ownPressure, load.OwnCores/load.Cores)
+	}
+	for level, current := range levels[:maxLevel] {
+		limit := current.maxPressure + t.offset - margin
+		if ownPressure <= limit && (load.Utilization <= limit || float64(levels[level+1].percent) > maxPercent) {
+			return level
+		}
+	}
+	return maxLevel
+}
