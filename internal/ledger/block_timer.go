@@ -97,7 +97,7 @@ func (p *proposer) advanceBlockTimer() {
 	p.closeDueBlocks(r.env.Elapsed())
 	p.offloadChecks(p.openEntry.getDeadline(never, 0))
 	entryDeadline := never // The end of the offloaded checks is an event.
-	if !p.checks.isOffloaded {
+	if p.checks.offloaded == nil {
 		if p.openEntry.getDeadline(never, 0) <= r.env.Elapsed() {
 			p.replicateBlocks()
 		}

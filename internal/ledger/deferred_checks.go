@@ -30,7 +30,8 @@ type deferredChecks struct {
 	unchecked []uncheckedTransaction
 	// finishedCount is the number of those that have left unchecked.
 	finishedCount int
-	isOffloaded   bool
+	// offloaded is the batch of the running job, or nil. A job may outlast its proposer.
+	offloaded *[][]signature.Check
 	// invalid has the first bytes of the transactions that have failed their checks and are not dropped yet.
 	invalid          []*byte
 	distrustedAgents []string
@@ -75,14 +76,14 @@ func (p *proposer) offloadChecks(entryDeadline time.Duration) {
 	r, checks := p.replica, &p.checks
 	count, remainingTime := len(checks.unchecked), entryDeadline-r.env.Elapsed()
 	isDue := count >= maxDeferredCount || count >= minOffloadedCount && remainingTime <= deferredCheckLead
-	if !isDue || checks.isOffloaded || remainingTime <= 0 {
+	if !isDue || checks.offloaded != nil || remainingTime <= 0 {
 		return
 	}
-	groups, endCount, term := checks.listSignatures(), checks.finishedCount+count, r.hardState.Term
-	checks.isOffloaded = true
+	groups, endCount := checks.listSignatures(), checks.finishedCount+count
+	checks.offloaded = &groups
 	r.offload(func() { r.config.Verifier.RememberValid(groups) }, func() {
-		if p.isActive && r.hardState.Term == term {
-			checks.isOffloaded = false
+		if checks.offloaded == &groups {
+			checks.offloaded = nil
 			if !p.finishChecks(max(endCount-checks.finishedCount, 0)) {
 				p.finishAllChecks() // The agent's other transactions must not outlast the undone one.
 			}
