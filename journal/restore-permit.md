@@ -68,8 +68,11 @@ No second waiting state was needed. A restarted leader already waits while it la
 a follower that kept it could have released later copies. `ledger restore` spends the permit itself for a ledger that answers, so a running ledger needs no further step.
 The expiry and the side effect of `health` are gone. `TestUnusedPermitReusesNoID` gave one ID to two messages without the check.
 
+**A wrong guess:** that the check made the leader's discarding of the permit unnecessary. A leader on copies that runs from the permit's directory admits the revision before it spends the permit.
+A forced recovery before that block was applied then served with a valid permit (`TestForcedRecoveryDuringARestoreSpendsItsPermit`). Every replica in a verified term now spends the permit of what it has applied.
+
 ## What remains
 
-A leader on copies that runs from the permit's directory admits the revision before it spends the permit. If the leadership then moves to another host, and the operator forces a recovery in place of `finish-restore`, the permit stays valid.
+That last step needs a replica that runs from the permit's directory. If only some do, and all of those are down from that admission until after the forced recovery and a second rollback, the permit stays valid.
 
 A volume snapshot of the directory between `ledger restore` and the start keeps the permit, as it keeps every other identity.

@@ -44,7 +44,7 @@ type Replica struct {
 	// generation changes whenever session is discarded, which cancels its timers and callbacks.
 	generation          uint64
 	installedSnapshotID uint64
-	// spentIncarnation is the highest argument of FinishRestore.
+	// spentIncarnation is the last incarnation whose restore permit is known to be spent.
 	spentIncarnation ir.Incarnation
 
 	session

@@ -43,10 +43,16 @@ func (r *Replica) checkRestorePermit(incarnation ir.Incarnation) *ir.Error {
 // enterIncarnation makes a leader that has applied a restore campaign for a term of the new incarnation. In an
 // unverified term it needs the restore's permit.
 func (r *Replica) enterIncarnation() {
+	applied, _ := r.getIncarnations()
+	// A forced recovery ends an unverified term without the permit, even if the log has the revision already.
+	if permits := r.config.RestorePermits; applied > r.spentIncarnation && !r.awaitsRestore() && permits != nil {
+		if _, err := permits.SpendPermit(applied); err == nil {
+			r.spentIncarnation = applied
+		}
+	}
 	if r.leader != r.self {
 		return
 	}
-	applied, _ := r.getIncarnations()
 	if r.awaitsRestore() && r.consumeRestorePermit(applied) || !r.awaitsRestore() && r.hardState.Term < applied.GetOffset() {
 		r.startNextHistory(applied)
 	}

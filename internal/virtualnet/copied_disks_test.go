@@ -1,12 +1,15 @@
 package virtualnet_test
 
 import (
+	"bytes"
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/storage"
 	"github.com/fallowmere/hopgate/internal/storage/storagetest"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -178,6 +181,37 @@ func TestWaitingCopiesNeedThePermitOfTheirRestore(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The copies have the revision in their logs when they stop, and have not applied it.
+func TestForcedRecoveryDuringARestoreSpendsItsPermit(t *testing.T) {
+	t.Parallel()
+	n := startPair(t, "committee")
+	n.exchangeMessages()
+	n.World.RunFor(time.Second)
+	replicas, disks := n.listReplicas(alpha), n.backUpAlpha()
+	n.powerOff(slices.Concat(replicas, n.listRelayers()))
+	n.signRestore(beta)
+	n.restartFrom(toFileCopies(disks))
+	revision := n.current.Revisions()[n.current.Revision()-1]
+	n.waitUntil("every log has the revision", func() bool {
+		return !slices.ContainsFunc(replicas, func(name string) bool { return !hasInLog(n.Disks[name].Log(), revision) })
+	})
+	n.isForced = true
+	n.startAll(replicas)
+	n.saveMessage(alpha, "lost")
+	n.isForced = false
+	n.restartFrom(toFileCopies(disks))
+	n.requireAwaitedRestore(alpha, time.Minute)
+}
+
+func hasInLog(log storage.Log, data []byte) bool {
+	base, _ := log.GetBase()
+	if base == log.GetLastIndex() {
+		return false
+	}
+	entries, _ := log.Read(base+1, log.GetLastIndex()+1, math.MaxUint64)
+	return slices.ContainsFunc(entries, func(entry storage.Entry) bool { return bytes.Contains(entry.Data, data) })
 }
 
 func TestCopiesOrderNoRevisionForTheRestoreOfAnotherLedger(t *testing.T) {
