@@ -17,6 +17,8 @@ type revisionHeader struct {
 	bodyHash ir.Hash
 	// operators, unless nil, sign the revisions after this one: the revision is a handover.
 	operators *Epoch
+	// revision is nil in an excerpt.
+	revision *Revision
 	// tree is the change tree after the revision.
 	tree *treeNode
 	// digest is what quorum signs. It is zero in format version 1, which signs only the body.
@@ -25,7 +27,7 @@ type revisionHeader struct {
 }
 
 func newRevisionHeader(revision *Revision, body []byte) *revisionHeader {
-	return &revisionHeader{number: revision.Number, bodyHash: sha256.Sum256(body), operators: revision.Operators}
+	return &revisionHeader{number: revision.Number, bodyHash: sha256.Sum256(body), operators: revision.Operators, revision: revision}
 }
 
 func (h *revisionHeader) appendFields(buffer []byte) []byte {
@@ -69,13 +71,32 @@ func (r *Registry) getHeader(number uint64) *revisionHeader {
 // manifest and after a revision of format version 1.
 func (r *Registry) GetRevisionDigest() ir.Hash { return r.revisionDigest }
 
-// extendTree returns the change tree of next, which is r after changes.
-func (r *Registry) extendTree(next *Registry, changes *Records) *treeNode {
-	tree := r.getHeader(r.Revision()).tree
-	for _, key := range listEntryKeys(changes) {
-		if entry := next.encodeEntry(key); !bytes.Equal(entry, r.encodeEntry(key)) {
-			tree = tree.insertLeaf(newLeaf(key, entry), 0)
+// extendTree enters the entries of changes into the change tree.
+func (m *merger) extendTree(changes *Records) {
+	keys := listEntryKeys(changes)
+	if len(keys) == 0 {
+		return
+	}
+	changed := &Registry{keySets: map[string]*KeySet{}, applications: map[string]*Application{}}
+	for _, ledger := range changes.Ledgers {
+		changed.ledgers.set(ledger.ID, &ledger)
+	}
+	for _, link := range changes.Links {
+		changed.profiles.set(link.ID, &Profile{Link: &link})
+	}
+	for _, keySet := range changes.KeySets {
+		changed.keySets[keySet.Name] = &keySet
+	}
+	for _, application := range changes.Applications {
+		changed.applications[application.Name] = &application
+	}
+	for _, key := range keys {
+		previous, isChanged := m.entries[key]
+		if !isChanged {
+			previous = m.base.encodeEntry(key)
+		}
+		if entry := changed.encodeEntry(key); !bytes.Equal(entry, previous) {
+			m.entries[key], m.tree = entry, m.tree.insertLeaf(newLeaf(key, entry), 0)
 		}
 	}
-	return tree
 }

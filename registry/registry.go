@@ -82,7 +82,7 @@ func New(manifest *Manifest) (*Registry, error) {
 	if manifest.Sequencer != nil {
 		return nil, ir.Errorf(ir.CodeInvalidArgument, "manifest has a sequencer, which only a revision can set")
 	}
-	registry, err := build(manifest.Network, manifest.Records)
+	registry, err := build(manifest.Network, manifest.Records, &Registry{})
 	if err != nil {
 		return nil, ir.Errorf(ir.CodeInvalidArgument, "manifest: %v", err)
 	}

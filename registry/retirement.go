@@ -55,25 +55,27 @@ func (r *Revision) cutPhaseChange() {
 	}
 }
 
-// mergePhases gives each of ledgers its phase in r, or that of change, which may be nil.
-func (r *Registry) mergePhases(ledgers []Ledger, change *PhaseChange) error {
-	for index := range ledgers {
-		ledger := &ledgers[index]
-		ledger.Phase = r.GetPhase(ledger.ID)
-		if change == nil || change.Ledger != ledger.ID {
-			continue
-		}
-		if !ledger.HasRulesV4() {
-			return fmt.Errorf("ledger %q: a retirement needs rules version 4", ledger.Name)
-		}
-		if change.Phase > PhaseRetired || change.Phase < ledger.Phase && ledger.Phase != PhaseDraining {
-			return fmt.Errorf("ledger %q: phase %d cannot follow phase %d", ledger.Name, change.Phase, ledger.Phase)
-		}
-		ledger.Phase, change = change.Phase, nil
+func (m *merger) getPhase(id ir.LedgerID) Phase {
+	if phase, isChanged := m.phases[id]; isChanged {
+		return phase
 	}
-	if change != nil {
+	return m.base.GetPhase(id)
+}
+
+// changePhase applies change, which may be nil.
+func (m *merger) changePhase(change *PhaseChange) error {
+	if change == nil {
+		return nil
+	}
+	switch ledger, phase := m.findLedger(change.Ledger), m.getPhase(change.Ledger); {
+	case ledger == nil:
 		return fmt.Errorf("the phase changes for the unknown ledger %d", change.Ledger)
+	case !ledger.HasRulesV4():
+		return fmt.Errorf("ledger %q: a retirement needs rules version 4", ledger.Name)
+	case change.Phase > PhaseRetired || change.Phase < phase && phase != PhaseDraining:
+		return fmt.Errorf("ledger %q: phase %d cannot follow phase %d", ledger.Name, change.Phase, phase)
 	}
+	m.phases[change.Ledger] = change.Phase
 	return nil
 }
 

@@ -57,8 +57,10 @@ func (r *Registry) SignRevision(description string, changes Records, keyring ir.
 		return nil, err
 	}
 	var root ir.Hash // Invalid changes have none, and Apply refuses them before it compares the root.
-	if next, err := r.buildNext(revision); err == nil {
-		root = r.extendTree(next, &changes).getHash()
+	if merged := r.newMerger(); merged.addChanges(&changes) == nil {
+		if _, err := merged.build(); err == nil {
+			root = merged.tree.getHash()
+		}
 	}
 	quorum, err := r.signAsOperators(newRevisionHeader(revision, body).computeDigest(r.network, root), keyring)
 	if err != nil {
@@ -87,7 +89,7 @@ func decodeSigned(network ir.Hash, signed []byte) (_ *Revision, _ *revisionHeade
 	return splitSigned(network, signed, decodeBody)
 }
 
-// decodeSignedFields sets only the fields that checkSuccessor and IsSupersededBy need, and builds no value for the others.
+// decodeSignedFields sets only the fields that AuthenticateRevision and IsSupersededBy need, and builds no value for the others.
 func decodeSignedFields(body []byte, revision *Revision) error {
 	var fields struct {
 		Number      uint64
@@ -141,13 +143,13 @@ func DecodeRevision(signed []byte) (*Revision, error) {
 	return revision, err
 }
 
-// checkSuccessor fails unless revision is the next one, and the operators have signed it.
-func (r *Registry) checkSuccessor(revision *Revision, header *revisionHeader) error {
-	if revision.Number != r.Revision()+1 || revision.Previous != r.hashLastRevision() {
+// checkPosition fails unless revision follows the one with lastNumber and lastHash.
+func checkPosition(revision *Revision, lastNumber uint64, lastHash ir.Hash) error {
+	if revision.Number != lastNumber+1 || revision.Previous != lastHash {
 		return ir.Errorf(ir.CodeInvalidRevision, "revision %d does not follow this registry's revision %d",
-			revision.Number, r.Revision())
+			revision.Number, lastNumber)
 	}
-	return header.checkSignatures(r.records.Operators)
+	return nil
 }
 
 // AuthenticateRevision fails unless signed is installed, or the operators have signed it as the next revision. It
@@ -157,73 +159,108 @@ func (r *Registry) AuthenticateRevision(signed []byte) error {
 		return nil
 	}
 	revision, header, _, err := splitSigned(r.network, signed, decodeSignedFields)
+	if err == nil {
+		err = checkPosition(revision, r.Revision(), r.hashLastRevision())
+	}
 	if err != nil {
 		return err
 	}
-	return r.checkSuccessor(revision, header)
+	return header.checkSignatures(r.records.Operators)
 }
 
 // Apply checks a signed revision and returns the registry after it. It keeps signed.
-func (r *Registry) Apply(signed []byte) (*Registry, error) {
-	revision, header, root, err := decodeSigned(r.network, signed)
+func (r *Registry) Apply(signed []byte) (*Registry, error) { return r.ApplyAll([][]byte{signed}) }
+
+// ApplyAll applies signed revisions in order, and builds only the last registry. So it does not notice if the operators
+// have signed a revision that is invalid by itself together with one that repairs it. No ledger commits the first.
+func (r *Registry) ApplyAll(revisions [][]byte) (*Registry, error) {
+	if len(revisions) == 0 {
+		return r, nil
+	}
+	headers, roots, err := r.authenticateChain(revisions)
 	if err != nil {
 		return nil, err
 	}
-	if err := r.checkSuccessor(revision, header); err != nil {
-		return nil, err
+	merged := r.newMerger()
+	for _, header := range headers {
+		if err := merged.addChanges(&header.revision.Records); err != nil {
+			return nil, ir.Errorf(ir.CodeInvalidRevision, "revision %d: %v", header.number, err)
+		}
+		header.tree = merged.tree
 	}
-	next, err := r.buildNext(revision)
+	next, err := merged.build()
 	if err != nil {
-		return nil, err
+		return nil, ir.Errorf(ir.CodeInvalidRevision, "revision %d: %v", headers[len(headers)-1].number, err)
 	}
-	header.tree = r.extendTree(next, &revision.Records)
-	switch {
-	case header.isRootSigned() && root != header.tree.getHash():
-		return nil, ir.Errorf(ir.CodeInvalidRevision, "revision %d has the root %s, and its records give %s",
-			revision.Number, root, header.tree.getHash())
-	case !header.isRootSigned() && r.revisionDigest != ir.Hash{}:
-		return nil, ir.Errorf(ir.CodeInvalidRevision, "revision %d has format version 1 after a revision of version 2",
-			revision.Number)
+	next.revisionDigest, next.moveNumbers, next.handovers = r.revisionDigest, slices.Clip(r.moveNumbers), r.handovers
+	for index, header := range headers {
+		if err := next.recordRevision(header, roots[index]); err != nil {
+			return nil, err
+		}
 	}
-	next.genesis, next.revisionNumber, next.revisionDigest = r.Genesis(), header.number, header.digest
-	if next.moveNumbers = slices.Clip(r.moveNumbers); revision.Sequencer != nil {
-		next.moveNumbers = append(next.moveNumbers, revision.Number)
-	}
-	next.handovers = r.handovers.applyRevision(revision)
-	next.revisions, next.headers = append(r.Revisions(), signed), append(slices.Clip(r.headers), header)
+	next.genesis = r.Genesis()
+	next.revisions, next.headers = append(r.Revisions(), revisions...), append(slices.Clip(r.headers), headers...)
 	return next, nil
 }
 
-// buildNext returns a registry with the records after revision, and without revisions.
-func (r *Registry) buildNext(revision *Revision) (next *Registry, err error) {
-	records, err := r.merge(&revision.Records)
-	if err == nil {
-		next, err = build(r.network, records)
+// authenticateChain decodes revisions, and fails unless they follow r and the operators have signed them. Each binds its
+// predecessors by hash, so only the signatures of the handovers and of the last one need a check.
+func (r *Registry) authenticateChain(revisions [][]byte) (headers []*revisionHeader, roots []ir.Hash, err error) {
+	number, previous, operators := r.Revision(), r.hashLastRevision(), r.records.Operators
+	for index, signed := range revisions {
+		revision, header, root, err := decodeSigned(r.network, signed)
+		if err == nil {
+			err = checkPosition(revision, number, previous)
+		}
+		isLast := index == len(revisions)-1
+		if err == nil && (isLast || header.operators != nil) {
+			err = header.checkSignatures(operators)
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+		if !isLast && header.operators != nil {
+			if err := checkEpoch(header.operators); err != nil {
+				return nil, nil, ir.Errorf(ir.CodeInvalidRevision, "revision %d: operators: %v", header.number, err)
+			}
+			operators = header.operators
+		}
+		number, previous, headers, roots = number+1, sha256.Sum256(signed), append(headers, header), append(roots, root)
 	}
-	if err == nil {
-		err = r.checkMove(revision.Sequencer, next)
+	return headers, roots, nil
+}
+
+// recordRevision checks the signed root of the revision with header, and makes it the last of a registry that is being built.
+func (r *Registry) recordRevision(header *revisionHeader, root ir.Hash) error {
+	revision := header.revision
+	switch {
+	case header.isRootSigned() && root != header.tree.getHash():
+		return ir.Errorf(ir.CodeInvalidRevision, "revision %d has the root %s, and its records give %s",
+			revision.Number, root, header.tree.getHash())
+	case !header.isRootSigned() && r.revisionDigest != ir.Hash{}:
+		return ir.Errorf(ir.CodeInvalidRevision, "revision %d has format version 1 after a revision of version 2",
+			revision.Number)
 	}
-	if err != nil {
-		return nil, ir.Errorf(ir.CodeInvalidRevision, "revision %d: %v", revision.Number, err)
+	r.revisionNumber, r.revisionDigest, r.handovers = header.number, header.digest, r.handovers.applyRevision(revision)
+	if revision.Sequencer != nil {
+		r.moveNumbers = append(r.moveNumbers, revision.Number)
 	}
-	return next, nil
+	return nil
+}
+
+// ListDecodedRevisions returns the contents of Revisions.
+func (r *Registry) ListDecodedRevisions() []*Revision {
+	decoded := make([]*Revision, len(r.headers))
+	for index, header := range r.headers {
+		decoded[index] = header.revision
+	}
+	return decoded
 }
 
 // Extends reports whether r has every revision of other.
 func (r *Registry) Extends(other *Registry) bool {
 	count := len(other.revisions) // Each revision binds its predecessors by hash.
 	return count == 0 || count <= len(r.revisions) && bytes.Equal(r.revisions[count-1], other.revisions[count-1])
-}
-
-// ApplyAll applies signed revisions in order.
-func (r *Registry) ApplyAll(revisions [][]byte) (next *Registry, err error) {
-	next = r
-	for _, signed := range revisions {
-		if next, err = next.Apply(signed); err != nil {
-			return nil, err
-		}
-	}
-	return next, nil
 }
 
 // CheckSigners checks that quorum names exactly a threshold of the epoch's members.

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -128,10 +129,11 @@ func (r *Registry) ListMoves(maxNumber uint64) (moves [][]byte) {
 	return moves
 }
 
-func (r *Registry) checkMove(moved *Sequencer, next *Registry) error {
-	if moved != nil && (moved.Term <= r.GetTerm() || next.GetLedger(moved.Ledger) == nil) {
+func (m *merger) checkMove(moved *Sequencer) error {
+	term := cmp.Or(m.sequencer, &Sequencer{}).Term
+	if moved != nil && (moved.Term <= term || m.findLedger(moved.Ledger) == nil) {
 		return fmt.Errorf("sequencer has ledger %d and term %d, expected a known ledger and a term above %d",
-			moved.Ledger, moved.Term, r.GetTerm())
+			moved.Ledger, moved.Term, term)
 	}
 	return nil
 }

@@ -35,8 +35,8 @@ func indexByName[T any](kind string, records []T, getName func(*T) string) (map[
 	return index, nil
 }
 
-// build indexes and validates records.
-func build(network ir.Hash, records Records) (*Registry, error) {
+// build indexes and validates records. It does not check the keys again that it shares with checked, which may be empty.
+func build(network ir.Hash, records Records, checked *Registry) (*Registry, error) {
 	if network == (ir.Hash{}) || records.Operators == nil {
 		return nil, errors.New("network and operators are required")
 	}
@@ -56,7 +56,7 @@ func build(network ir.Hash, records Records) (*Registry, error) {
 		return nil, err
 	}
 	for index := range records.KeySets {
-		if err := r.checkKeySet(&records.KeySets[index]); err != nil {
+		if err := r.checkKeySet(&records.KeySets[index], checked.keySets[records.KeySets[index].Name]); err != nil {
 			return nil, fmt.Errorf("key set %q: %w", records.KeySets[index].Name, err)
 		}
 	}
@@ -71,7 +71,7 @@ func build(network ir.Hash, records Records) (*Registry, error) {
 		}
 	}
 	for _, client := range records.Clients {
-		if !signature.IsStrongKey(client.Key) {
+		if known := checked.clients[client.Name]; (known == nil || known.Key != client.Key) && !signature.IsStrongKey(client.Key) {
 			return nil, fmt.Errorf("client %q: key %s is not a usable Ed25519 key", client.Name, client.Key)
 		}
 		if err := client.validateRole(); err != nil {
@@ -106,12 +106,16 @@ func (r *Registry) checkProcesses(names []string) error {
 	return nil
 }
 
-func (r *Registry) checkKeySet(keySet *KeySet) error {
+// checkKeySet skips the epochs of checked, an earlier record or nil, because their keys and thresholds never change.
+func (r *Registry) checkKeySet(keySet, checked *KeySet) error {
 	if keySet.GetEpoch(keySet.Active) == nil {
 		return fmt.Errorf("active epoch %d does not exist", keySet.Active)
 	}
 	for index := range keySet.Epochs {
 		epoch := &keySet.Epochs[index]
+		if checked != nil && index < len(checked.Epochs) {
+			continue
+		}
 		if len(epoch.Keys) != len(keySet.Members) {
 			return fmt.Errorf("epoch %d has %d keys for %d members", index+1, len(epoch.Keys), len(keySet.Members))
 		}

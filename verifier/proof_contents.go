@@ -103,7 +103,14 @@ func applyRevisions(revisions [][]byte, candidates ...*registry.Registry) (*regi
 			start = candidate
 		}
 	}
-	return start.ApplyAll(revisions[start.Revision():])
+	for _, signed := range revisions[start.Revision():] { // The specification checks the registry after each.
+		next, err := start.Apply(signed)
+		if err != nil {
+			return nil, err
+		}
+		start = next
+	}
+	return start, nil
 }
 
 func decodePacket(network ir.Hash, journey *ir.Journey) (*ir.Packet, ir.Header, error) {

@@ -121,7 +121,7 @@ var revisionRemovals = []removal{
 	newRemoval("other_previous_revision",
 		forceFalse(goRevision, "revision.Previous !="), forceTrue(jsRegistry, "changes.previous ===")),
 	newRemoval("unsigned_revision",
-		replaceText(goRevision, "return header.checkSignatures(r.records.Operators)", "return nil"),
+		replaceText(goRevision, "err = header.checkSignatures(operators)", "_ = operators"),
 		forceTrue(jsRegistry, "checkOperatorQuorum(")),
 	newRemoval("changed_finality_delay",
 		forceFalse("registry/merge.go", "check != nil"), forceTrue(jsDirectory+"merge.js", "canReplace(old, record)")),

@@ -66,11 +66,7 @@ func (l *launcher) checkRules(ctx context.Context, binary *Binary) error {
 // checkApplications requires every version that was ever active, since a replica may replay its blocks.
 func (b *Binary) checkApplications(current *registry.Registry) error {
 	records := slices.Clone(current.Genesis().Records().Applications)
-	for _, signed := range current.Revisions() {
-		revision, err := registry.DecodeRevision(signed)
-		if err != nil {
-			return err
-		}
+	for _, revision := range current.ListDecodedRevisions() {
 		records = append(records, revision.Applications...)
 	}
 	for _, record := range slices.Backward(records) {

@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -106,7 +107,7 @@ func (b *Bundler) WriteClient(name string, output netdir.Directory) error {
 			"interrupted rotation, and `hopgate client rotate %s` makes new ones",
 			b.source.GetClientDirectory(name), name)
 	}
-	staging, err := b.stageBundle(output)
+	staging, err := b.stageBundle(output, "")
 	if err != nil {
 		return err
 	}
@@ -118,42 +119,55 @@ func (b *Bundler) WriteClient(name string, output netdir.Directory) error {
 }
 
 // WriteHosts writes a bundle with the keys and systemd units of each host's processes into that host's entry of
-// outputs, which must not exist. The source is modified, and the bundles appear, only once all are complete.
+// outputs, which must not exist, and must share one file system. The source is modified, and the bundles appear, only once all are complete.
 func (b *Bundler) WriteHosts(outputs map[string]netdir.Directory, options BundleOptions) error {
 	if err := options.checkInstallPaths(); err != nil {
 		return err
 	}
-	hosts := slices.Sorted(maps.Keys(outputs))
-	stagings, processes := map[string]netdir.Directory{}, map[string][]registry.Process{}
+	residency, err := b.source.LoadResidency(b.current)
+	if err != nil {
+		return err
+	}
+	var bundles []*hostBundle
+	for _, host := range slices.Sorted(maps.Keys(outputs)) {
+		bundle := &hostBundle{host: host, output: outputs[host]}
+		if bundle.processes, err = b.listProcesses(residency, host); err != nil {
+			return err
+		}
+		if err := b.checkSigningKeys(bundle.processes, options.AllowsMissingKeys); err != nil {
+			return err
+		}
+		bundles = append(bundles, bundle)
+	}
 	defer func() {
-		for _, staging := range stagings {
-			_ = os.RemoveAll(string(staging)) // The error that caused the removal is more useful.
+		for _, bundle := range bundles {
+			_ = os.RemoveAll(string(bundle.staging)) // The error that caused the removal is more useful.
 		}
 	}()
-	for _, host := range hosts {
-		var err error
-		if processes[host], err = b.listProcesses(host); err != nil {
-			return err
-		}
-		if err := b.checkSigningKeys(processes[host], options.AllowsMissingKeys); err != nil {
-			return err
-		}
-		if stagings[host], err = b.stageBundle(outputs[host]); err != nil {
-			return err
-		}
-		if err := b.writeHostFiles(stagings[host], host, processes[host], options); err != nil {
+	// The others link the public files of the first bundle, whose size grows with the number of hosts.
+	for _, part := range [][]*hostBundle{bundles[:min(1, len(bundles))], bundles[min(1, len(bundles)):]} {
+		if err := forEach(part, func(bundle *hostBundle) (err error) {
+			if bundle.staging, err = b.stageBundle(bundle.output, bundles[0].staging); err != nil {
+				return err
+			}
+			return b.writeHostFiles(bundle.staging, bundle.host, bundle.processes, options)
+		}); err != nil {
 			return err
 		}
 	}
-	for _, host := range hosts {
-		if err := b.markBundled(host, processes[host]); err != nil {
+	return forEach(bundles, func(bundle *hostBundle) error {
+		if err := b.markBundled(residency, bundle.host, bundle.processes); err != nil {
 			return err
 		}
-		if err := os.Rename(string(stagings[host]), string(outputs[host])); err != nil {
-			return err
-		}
-	}
-	return nil
+		return os.Rename(string(bundle.staging), string(bundle.output))
+	})
+}
+
+// hostBundle is one output of WriteHosts. staging is empty until it exists.
+type hostBundle struct {
+	host            string
+	processes       []registry.Process
+	output, staging netdir.Directory
 }
 
 func (b *Bundler) writeHostFiles(
@@ -201,11 +215,7 @@ func (b *Bundler) checkSigningKeys(processes []registry.Process, isAllowed bool)
 
 // listProcesses returns the processes of host whose keys the source has, except those that run from the source
 // beside a bundle. It fails for a revoked certificate, which would overwrite the valid one on the host.
-func (b *Bundler) listProcesses(host string) (processes []registry.Process, err error) {
-	residency, err := b.source.LoadResidency(b.current)
-	if err != nil {
-		return nil, err
-	}
+func (b *Bundler) listProcesses(residency *netdir.Residency, host string) (processes []registry.Process, err error) {
 	for _, process := range b.current.Records().Processes {
 		if process.Host != host || !b.source.HasProcessKeys(process.Name) {
 			continue
@@ -231,10 +241,9 @@ func (b *Bundler) listProcesses(host string) (processes []registry.Process, err 
 
 // markBundled keeps the operator's directory from starting second copies of the processes of host, unless
 // that host runs from it.
-func (b *Bundler) markBundled(host string, processes []registry.Process) error {
-	residency, err := b.source.LoadResidency(b.current)
-	if err != nil || !b.source.IsOperator() || residency.IsHostUsed(host) {
-		return err
+func (b *Bundler) markBundled(residency *netdir.Residency, host string, processes []registry.Process) error {
+	if !b.source.IsOperator() || residency.IsHostUsed(host) {
+		return nil
 	}
 	if err := b.source.SaveHostState(host, netdir.HostBundled); err != nil {
 		return err
@@ -244,8 +253,9 @@ func (b *Bundler) markBundled(host string, processes []registry.Process) error {
 	})
 }
 
-// stageBundle returns a temporary directory beside output with the public files. The caller renames or removes it.
-func (b *Bundler) stageBundle(output netdir.Directory) (netdir.Directory, error) {
+// stageBundle returns a temporary directory beside output with the public files, which are hard links into template
+// unless that is empty. The caller renames or removes it. It replaces that of an interrupted command, which has keys.
+func (b *Bundler) stageBundle(output, template netdir.Directory) (netdir.Directory, error) {
 	if _, err := os.Lstat(string(output)); !errors.Is(err, fs.ErrNotExist) {
 		return "", ir.Errorf(ir.CodeInvalidArgument, "%s already exists; name a new directory with --output", output)
 	}
@@ -253,19 +263,28 @@ func (b *Bundler) stageBundle(output netdir.Directory) (netdir.Directory, error)
 	if err := os.MkdirAll(parent, 0o700); err != nil {
 		return "", err
 	}
-	path, err := os.MkdirTemp(parent, ".bundle-")
-	if err != nil {
-		return "", err
-	}
+	path := filepath.Join(parent, ".bundle-"+filepath.Base(string(output)))
 	staging := netdir.Directory(path)
-	if err := errors.Join(
-		os.Mkdir(staging.GetRevisionsDirectory(), 0o700),
-		copyFile(b.source.GetManifestPath(), staging.GetManifestPath(), 0o644),
-		staging.SaveRevisions(b.current),
-	); err != nil {
+	err := errors.Join(os.RemoveAll(path), os.MkdirAll(staging.GetRevisionsDirectory(), 0o700))
+	if err == nil && template != "" {
+		err = linkPublicFiles(template, staging)
+	} else if err == nil {
+		err = errors.Join(copyFile(b.source.GetManifestPath(), staging.GetManifestPath(), 0o644), staging.SaveRevisions(b.current))
+	}
+	if err != nil {
 		return "", errors.Join(err, os.RemoveAll(path))
 	}
 	return staging, nil
+}
+
+// linkPublicFiles shares the manifest and the revisions, which no command modifies in place.
+func linkPublicFiles(source, destination netdir.Directory) error {
+	entries, err := os.ReadDir(source.GetRevisionsDirectory())
+	for _, entry := range entries {
+		err = cmp.Or(err, os.Link(filepath.Join(source.GetRevisionsDirectory(), entry.Name()),
+			filepath.Join(destination.GetRevisionsDirectory(), entry.Name())))
+	}
+	return cmp.Or(err, os.Link(source.GetManifestPath(), destination.GetManifestPath()))
 }
 
 func copyFile(source, destination string, mode fs.FileMode) error {

@@ -167,17 +167,27 @@ func (d Directory) getRevisionPath(number uint64) string {
 
 // ApplyRevisions returns current after the saved revisions that follow it.
 func (d Directory) ApplyRevisions(current *registry.Registry) (*registry.Registry, error) {
+	var revisions [][]byte
 	for {
-		path := d.getRevisionPath(current.Revision() + 1)
+		path := d.getRevisionPath(current.Revision() + uint64(len(revisions)) + 1)
 		signed, err := os.ReadFile(path)
 		if errors.Is(err, fs.ErrNotExist) {
-			return current, nil
-		}
-		if err == nil {
-			current, err = current.Apply(signed)
+			break
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
+		revisions = append(revisions, signed)
 	}
+	if next, err := current.ApplyAll(revisions); err == nil {
+		return next, nil
+	}
+	for _, signed := range revisions { // This finds the first damaged file.
+		next, err := current.Apply(signed)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", d.getRevisionPath(current.Revision()+1), err)
+		}
+		current = next
+	}
+	return current, nil
 }

@@ -15,21 +15,17 @@ import (
 
 // MapReplacementGenerations returns, by name, the generation that each replaced process got from its last
 // replacement. A replacement raises a replica's generation and changes a key set, or moves an agent to another host.
-func MapReplacementGenerations(current *registry.Registry) (map[string]uint32, error) {
+func MapReplacementGenerations(current *registry.Registry) map[string]uint32 {
 	generations := map[string]uint32{}
 	hasGeneration := func(process registry.Process) bool { return process.Generation > 0 }
 	if !slices.ContainsFunc(current.GetAllRecords().Processes, hasGeneration) {
-		return generations, nil
+		return generations
 	}
 	hosts := map[string]string{}
 	for _, process := range current.Genesis().Records().Processes {
 		hosts[process.Name] = process.Host
 	}
-	for _, signed := range current.Revisions() {
-		revision, err := registry.DecodeRevision(signed)
-		if err != nil {
-			return nil, err
-		}
+	for _, revision := range current.ListDecodedRevisions() {
 		for _, process := range ListReplacedReplicas(&revision.Records) {
 			generations[process.Name] = process.Generation
 		}
@@ -40,7 +36,7 @@ func MapReplacementGenerations(current *registry.Registry) (map[string]uint32, e
 			hosts[process.Name] = process.Host
 		}
 	}
-	return generations, nil
+	return generations
 }
 
 // ListReplacedReplicas returns the new records of the replicas that a revision with changes replaces.
@@ -87,13 +83,9 @@ func (d Directory) SaveDiskGeneration(name string, generation uint32) error {
 
 // IsRestoredAfterReplacement reports whether the last restore of ledger follows the last replacement of its
 // replica called name.
-func IsRestoredAfterReplacement(current *registry.Registry, ledger *registry.Ledger, name string) (bool, error) {
+func IsRestoredAfterReplacement(current *registry.Registry, ledger *registry.Ledger, name string) bool {
 	isRestored, previous := false, registry.Ledger{}
-	for _, signed := range current.Revisions() {
-		revision, err := registry.DecodeRevision(signed)
-		if err != nil {
-			return false, err
-		}
+	for _, revision := range current.ListDecodedRevisions() {
 		for _, replica := range ListReplacedReplicas(&revision.Records) {
 			isRestored = isRestored && replica.Name != name
 		}
@@ -103,5 +95,5 @@ func IsRestoredAfterReplacement(current *registry.Registry, ledger *registry.Led
 			}
 		}
 	}
-	return isRestored, nil
+	return isRestored
 }

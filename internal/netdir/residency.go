@@ -72,10 +72,7 @@ type Residency struct {
 
 // LoadResidency returns the residency of the processes of current.
 func (d Directory) LoadResidency(current *registry.Registry) (*Residency, error) {
-	replacements, err := MapReplacementGenerations(current)
-	if err != nil {
-		return nil, err
-	}
+	replacements := MapReplacementGenerations(current)
 	r := &Residency{
 		directory: d, genesis: current.Genesis(), Replacements: replacements,
 		usedHosts: map[string]bool{}, unbundledHosts: map[string]bool{},

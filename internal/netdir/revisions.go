@@ -53,7 +53,11 @@ func (d Directory) SaveRevision(signed []byte) error {
 	if err != nil {
 		return err
 	}
-	path := d.getRevisionPath(revision.Number)
+	return d.saveRevisionAt(revision.Number, signed)
+}
+
+func (d Directory) saveRevisionAt(number uint64, signed []byte) error {
+	path := d.getRevisionPath(number)
 	saved, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = createFileExclusive(path, signed)
@@ -64,7 +68,7 @@ func (d Directory) SaveRevision(signed []byte) error {
 	}
 	if err == nil && !bytes.Equal(saved, signed) {
 		return ir.Errorf(ir.CodeInvalidRevision, "%s holds a different revision %d; repeat the change on the current registry",
-			path, revision.Number)
+			path, number)
 	}
 	return err
 }
@@ -89,8 +93,8 @@ func (d Directory) saveMissingRevisions(current *registry.Registry) error {
 		return err
 	}
 	defer lock.Close()
-	for _, signed := range current.Revisions() {
-		if err := d.SaveRevision(signed); err != nil {
+	for index, signed := range current.Revisions() {
+		if err := d.saveRevisionAt(uint64(index+1), signed); err != nil {
 			return err
 		}
 	}

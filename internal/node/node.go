@@ -213,8 +213,7 @@ func (n *node) isReplaced(current *registry.Registry) bool {
 	if record.Role != registry.RoleReplica || record.Generation <= n.diskGeneration {
 		return false
 	}
-	replacements, _ := netdir.MapReplacementGenerations(current) // A registry's own revisions always decode.
-	return replacements[n.Name] > n.diskGeneration
+	return netdir.MapReplacementGenerations(current)[n.Name] > n.diskGeneration
 }
 
 func (n *node) runRole(ctx context.Context) error {

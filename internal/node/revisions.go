@@ -80,13 +80,11 @@ func (n *node) fetchRevisions(ctx context.Context, known *registry.Registry, sou
 		if err != nil || len(page) == 0 {
 			return current
 		}
-		for _, signed := range page {
-			next, err := current.Apply(signed)
-			if err != nil {
-				n.logger.Warn("cannot apply another ledger's revision", "ledger", source, "error", err)
-				return current
-			}
-			current = next
+		next, err := current.ApplyAll(page)
+		if err != nil {
+			n.logger.Warn("cannot apply another ledger's revision", "ledger", source, "error", err)
+			return current
 		}
+		current = next
 	}
 }

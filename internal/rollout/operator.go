@@ -139,10 +139,7 @@ func checkOperatorKeys(directory netdir.Directory, current *registry.Registry) e
 	if keyCount >= operators.Threshold {
 		return nil
 	}
-	handovers, err := listHandovers(current)
-	if err != nil {
-		return err
-	}
+	handovers := listHandovers(current)
 	remedy := "run the command in the directory that `hopgate init` created"
 	if len(handovers) > 0 {
 		remedy = fmt.Sprintf("revision %d replaced the keys, so use the directory that signed it, or a later backup",

@@ -72,28 +72,21 @@ func (o *Operator) loadHosts() ([]topology.Host, error) {
 }
 
 // listFormerHosts returns the set of the hosts that have had a process.
-func listFormerHosts(current *registry.Registry) (map[string]bool, error) {
+func listFormerHosts(current *registry.Registry) map[string]bool {
 	records := slices.Clone(current.Genesis().Records().Processes)
-	for _, signed := range current.Revisions() {
-		revision, err := registry.DecodeRevision(signed)
-		if err != nil {
-			return nil, err
-		}
+	for _, revision := range current.ListDecodedRevisions() {
 		records = append(records, revision.Processes...)
 	}
 	hosts := map[string]bool{}
 	for _, process := range records {
 		hosts[process.Host] = true
 	}
-	return hosts, nil
+	return hosts
 }
 
 // findSilentHosts returns the set of the hosts that have had a process, and on which none listens now.
 func (o *Operator) findSilentHosts(ctx context.Context) (map[string]bool, error) {
-	isSilent, err := listFormerHosts(o.current)
-	if err != nil {
-		return nil, err
-	}
+	isSilent := listFormerHosts(o.current)
 	var mutex sync.Mutex
 	var group sync.WaitGroup
 	for _, process := range o.current.Records().Processes {

@@ -153,10 +153,7 @@ func (o *Operator) restartReplica(ctx context.Context, name string) error {
 
 // restartReplacedReplicas restarts the local replicas whose replacement is unfinished, and returns their names.
 func (o *Operator) restartReplacedReplicas(ctx context.Context) (names []string, err error) {
-	replacements, err := netdir.MapReplacementGenerations(o.current)
-	if err != nil {
-		return nil, err
-	}
+	replacements := netdir.MapReplacementGenerations(o.current)
 	for _, name := range slices.Sorted(maps.Keys(replacements)) {
 		diskGeneration, exists, err := o.Directory.LoadDiskGeneration(name)
 		isUnfinished := exists && diskGeneration < replacements[name] || isReplacementStaged(o.current, name)

@@ -147,10 +147,7 @@ func (o *Operator) checkUnfinishedRotations(moved []registry.Process) error {
 
 func (o *Operator) checkHostNames(replacement *HostReplacement) error {
 	old, name := replacement.Old, replacement.New.Name
-	formerHosts, err := listFormerHosts(o.current)
-	if err != nil {
-		return err
-	}
+	formerHosts := listFormerHosts(o.current)
 	for _, lost := range append([]string{old}, replacement.AlsoLost...) {
 		if !formerHosts[lost] {
 			return ir.Errorf(ir.CodeInvalidArgument, "no host is called %q; `hopgate ps` shows the names", lost)

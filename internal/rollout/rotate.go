@@ -103,10 +103,7 @@ func (o *Operator) installStagedClientKeys() error {
 // deleteReplacedOperatorKeys deletes the keys of earlier operators. The ledgers refuse them, but they
 // could still sign proofs for a verifier that knows only the manifest.
 func (o *Operator) deleteReplacedOperatorKeys() error {
-	handovers, err := listHandovers(o.current)
-	if err != nil {
-		return err
-	}
+	handovers := listHandovers(o.current)
 	keyring, replaced := o.Directory.GetOperatorKeyring(), slices.Clone(o.current.Genesis().Records().Operators.Keys)
 	for _, handover := range handovers {
 		replaced = append(replaced, handover.Operators.Keys...)
@@ -135,15 +132,11 @@ func (o *Operator) deleteUnusedOperatorKeys() error {
 }
 
 // listHandovers returns the revisions of current that replace the operators.
-func listHandovers(current *registry.Registry) (handovers []*registry.Revision, err error) {
-	for _, signed := range current.Revisions() {
-		revision, err := registry.DecodeRevision(signed)
-		if err != nil {
-			return nil, err
-		}
+func listHandovers(current *registry.Registry) (handovers []*registry.Revision) {
+	for _, revision := range current.ListDecodedRevisions() {
 		if revision.Operators != nil {
 			handovers = append(handovers, revision)
 		}
 	}
-	return handovers, nil
+	return handovers
 }

@@ -20,7 +20,7 @@ func Run(ctx context.Context, networkClient *client.Client, directory netdir.Dir
 	if err := history.Replay(directory, current.Network(), follower.Auditor); err != nil {
 		return nil, err
 	}
-	for _, ledger := range current.Records().Ledgers {
+	for _, ledger := range current.GetAllRecords().Ledgers {
 		follower.FollowLog(&ledger, 0)
 	}
 	follower.WaitForEnds(ctx)

@@ -5,6 +5,7 @@ package revisions
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/fallowmere/hopgate/internal/gateway/apphost"
 	"github.com/fallowmere/hopgate/internal/gateway/block"
@@ -48,19 +49,24 @@ func (l *Log) AppendRevisions(installed, next *registry.Registry) {
 func (l *Log) LoadRegistry() (*registry.Registry, error) {
 	current := l.started.Genesis()
 	known := l.started.Revisions()
-	for current.Revision() < l.queue.Next()-1 || current.GetLedger(l.block.LedgerID) == nil {
-		if current.Revision() == l.queue.Next()-1 {
-			if current.Revision() >= uint64(len(known)) {
-				return nil, fmt.Errorf("ledger %d is not in the registry at revision %d", l.block.LedgerID,
-					current.Revision())
-			}
-			l.queue.Append(known[current.Revision()])
+	if l.queue.Next() == 1 && current.GetLedger(l.block.LedgerID) == nil {
+		index := slices.IndexFunc(l.started.ListDecodedRevisions(), func(revision *registry.Revision) bool {
+			return slices.ContainsFunc(revision.Ledgers, func(ledger registry.Ledger) bool { return ledger.ID == l.block.LedgerID })
+		})
+		for _, signed := range known[:index+1] {
+			l.queue.Append(signed)
 		}
-		next, err := current.Apply(l.queue.Read(current.Revision() + 1))
-		if err != nil {
-			return nil, fmt.Errorf("load the stored registry: %w", err)
-		}
-		current = next
+	}
+	stored := make([][]byte, l.queue.Next()-1)
+	for index := range stored {
+		stored[index] = l.queue.Read(uint64(index + 1))
+	}
+	current, err := current.ApplyAll(stored)
+	if err != nil {
+		return nil, fmt.Errorf("load the stored registry: %w", err)
+	}
+	if current.GetLedger(l.block.LedgerID) == nil {
+		return nil, fmt.Errorf("ledger %d is not in the registry at revision %d", l.block.LedgerID, len(known))
 	}
 	if err := l.CheckSupport(current); err != nil {
 		return nil, err
