@@ -172,6 +172,9 @@ func (d *diagnosis) diagnoseChannels(ledger *registry.Ledger) (findings []Findin
 		findings = append(findings, finding)
 	}
 	for _, channel := range overview.GetClosedChannels() {
+		if destination := d.Registry.GetLedgerByName(channel.Destination); destination != nil && destination.Phase == registry.PhaseRetired {
+			continue
+		}
 		finding := newStreamFinding(KindChannel, ledger.Name, channel.Destination, channel.Application)
 		setChannel(&finding, channel.Sender, channel.Channel, channel.FailedSequence)
 		finding.Condition, finding.Messages.Failed, finding.Messages.MinSequence = OK, true, channel.FailedSequence

@@ -49,9 +49,11 @@ type Target struct {
 // itself, when it starts with the committed revision.
 func (o *Operator) ReplaceReplica(ctx context.Context, name string, target Target, activation Activation) error {
 	ledger := netdir.MapReplicasToLedgers(o.current)[name]
+	if agent := o.current.GetProcess(name); ledger == nil && agent != nil && !isLocal(agent) {
+		return o.moveAgent(ctx, agent, target, activation)
+	}
 	if ledger == nil || ledger.Phase == registry.PhaseRetired {
-		return ir.Errorf(ir.CodeInvalidArgument, "no replica is called %q; `hopgate ps` shows the names, and "+
-			"`hopgate host replace` moves agents", name)
+		return ir.Errorf(ir.CodeInvalidArgument, "no replica is called %q; `hopgate ps` shows the names", name)
 	}
 	validators := o.current.GetValidators(ledger.ID)
 	if int(validators.Active) < len(validators.Epochs) && !validators.Epochs[len(validators.Epochs)-1].Revoked {

@@ -12,6 +12,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/atomicfile"
 	"github.com/fallowmere/hopgate/internal/deploy"
 	"github.com/fallowmere/hopgate/internal/netdir"
+	"github.com/fallowmere/hopgate/internal/probe"
 	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -223,22 +224,61 @@ func (o *Operator) moveHost(ctx context.Context, replacement HostReplacement) er
 		if err := o.checkUnfinishedRotations(moved); err != nil {
 			return err
 		}
-		if err := o.install(ctx); err != nil {
-			return err
-		}
-		staged := slices.DeleteFunc(listStagedKeySets(o.current), func(keySet registry.KeySet) bool {
-			return !isStagedForHost(o.current, &keySet, replacement.New.Name)
-		})
-		if err := o.activate(ctx, nil, staged, Activation{}); err != nil {
+		if err := o.activateMovedKeys(ctx, replacement.New.Name, Activation{}); err != nil {
 			return err
 		}
 		if len(moved) == 0 {
 			return o.replaceInHostsFile(replacement)
 		}
-		if err := o.moveProcesses(ctx, replacement, selectBatch(o.current, moved)); err != nil {
+		if err := o.moveProcesses(ctx, selectBatch(o.current, moved)); err != nil {
 			return err
 		}
 	}
+}
+
+// activateMovedKeys installs the saved revisions, and activates the keys of the processes that have moved to host.
+func (o *Operator) activateMovedKeys(ctx context.Context, host string, activation Activation) error {
+	if err := o.install(ctx); err != nil {
+		return err
+	}
+	staged := slices.DeleteFunc(listStagedKeySets(o.current), func(keySet registry.KeySet) bool {
+		return !isStagedForHost(o.current, &keySet, host)
+	})
+	return o.activate(ctx, nil, staged, activation)
+}
+
+// moveAgent is ReplaceReplica for a stopped agent, which moves to another host.
+func (o *Operator) moveAgent(ctx context.Context, agent *registry.Process, target Target, activation Activation) error {
+	if _, err := activation.resolveGracePeriod(o.current); err != nil {
+		return err
+	}
+	target, err := o.resolveTarget(agent, target)
+	if err != nil {
+		return err
+	}
+	if target.Host == agent.Host {
+		return ir.Errorf(ir.CodeInvalidArgument, "%s is an agent on host %s, and can only move to another; pass --host", agent.Name, agent.Host)
+	}
+	if _, err := o.Ledgers.FetchStatus(ctx, agent, probe.StatusRequest{}); err == nil {
+		return ir.Errorf(ir.CodeInvalidArgument, "%s still runs on host %s; stop it there permanently first", agent.Name, agent.Host)
+	}
+	records := slices.Clone(o.current.GetAllRecords().Processes)
+	next, err := moveProcess(records, *agent, target)
+	if err != nil {
+		return err
+	}
+	moved := []registry.Process{next}
+	if records[slices.Index(records, *agent)] = next; !target.AllowsSharedHost {
+		err = checkSharedHost(o.current, records, moved)
+	}
+	if err = cmp.Or(err, o.checkUnfinishedRotations(moved)); err == nil {
+		err = o.moveProcesses(ctx, moved)
+	}
+	if err != nil {
+		return err
+	}
+	o.reportNewKeys(moved)
+	return o.activateMovedKeys(ctx, next.Host, activation)
 }
 
 func listKeySets(current *registry.Registry, members []registry.Process) []registry.KeySet {
@@ -256,7 +296,7 @@ func selectBatch(current *registry.Registry, processes []registry.Process) []reg
 }
 
 // moveProcesses saves the revision that gives moved their new records, certificates and signing keys.
-func (o *Operator) moveProcesses(ctx context.Context, replacement HostReplacement, moved []registry.Process) error {
+func (o *Operator) moveProcesses(ctx context.Context, moved []registry.Process) error {
 	var change keyChange
 	for _, keySet := range listKeySets(o.current, moved) {
 		members := slices.DeleteFunc(slices.Clone(keySet.Members), func(member string) bool { return !containsProcess(moved, member) })
@@ -268,7 +308,7 @@ func (o *Operator) moveProcesses(ctx context.Context, replacement HostReplacemen
 	for index := range moved {
 		moved[index].Generation = o.getNextGeneration(o.current.GetProcess(moved[index].Name))
 	}
-	description := fmt.Sprintf("move %d processes from host %s to %s", len(moved), replacement.Old, replacement.New.Name)
+	description := fmt.Sprintf("move %d processes from host %s to %s", len(moved), o.current.GetProcess(moved[0].Name).Host, moved[0].Host)
 	return o.saveRevision(ctx, description, registry.Records{KeySets: change.keySets, Processes: moved}, func() error {
 		return o.saveReplacementSecrets(ctx, &change, moved...)
 	})

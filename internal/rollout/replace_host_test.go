@@ -1,12 +1,15 @@
 package rollout
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/protocol/standard"
 	"github.com/fallowmere/hopgate/registry"
 )
 
@@ -43,7 +46,7 @@ func TestHostReplacementContinuesAfterItsFirstRevision(t *testing.T) {
 		replacement := testReplacement
 		moved, err := o.planMoves(&replacement)
 		requireNoError(t, err)
-		return o.moveProcesses(t.Context(), replacement, moved)
+		return o.moveProcesses(t.Context(), moved)
 	})
 	requireNoError(t, err)
 	for range 2 {
@@ -106,5 +109,42 @@ func TestHostReplacementSplitsKeySetsThatExceedARevision(t *testing.T) {
 	requireNoError(t, n.moveHost(testReplacement))
 	if n.requireHostMoved(before); n.registries["b"].Revision() < before.Revision()+4 {
 		t.Errorf("the revision is %d, expected at least 4 after %d", n.registries["b"].Revision(), before.Revision())
+	}
+}
+
+func TestOneAgentMovesUnlessItRunsOrWouldJoinItsStandby(t *testing.T) {
+	n := newFakeNetwork(t, 4)
+	relayers := n.registries["a"].GetLedgerByName("a").Relayers
+	move := func(target Target) error {
+		_, err := n.runChange(func(o *Operator) error { return o.ReplaceReplica(t.Context(), relayers[0], target, Activation{}) })
+		return err
+	}
+	spare := Target{Host: "spare", Address: "127.0.0.9"}
+	n.agentRegistry = n.registries["a"]
+	requireCode(t, move(spare), ir.CodeInvalidArgument)
+	n.agentRegistry = nil
+	requireCode(t, move(Target{}), ir.CodeInvalidArgument)
+	requireCode(t, move(Target{Host: n.registries["a"].GetProcess(relayers[1]).Host}), ir.CodeInvalidArgument)
+	requireNoError(t, move(spare))
+	if moved := n.registries["b"].GetProcess(relayers[0]); moved.Host != "spare" || netdir.MapReplacementGenerations(n.registries["b"])[moved.Name] != 1 {
+		t.Errorf("the record is %+v, expected a replacement on host spare", moved)
+	}
+}
+
+func TestHostOfTheReferenceNetworkMovesInTwoRevisions(t *testing.T) {
+	description, err := topology.GetPreset("fallowmere")
+	requireNoError(t, err)
+	options := topology.Options{Protocols: standard.NewSet()}
+	for index := range 4 {
+		options.Hosts = append(options.Hosts, topology.Host{Name: fmt.Sprint("node", index), Address: fmt.Sprint("127.0.0.", index+1), Cores: 1})
+	}
+	options.Random = rand.NewChaCha8([32]byte{})
+	built, err := topology.Build(description, options)
+	requireNoError(t, err)
+	o, replacement := &Operator{Config: Config{Directory: netdir.Directory(t.TempDir())}, current: built.Registry}, testReplacement
+	moved, err := o.planMoves(&replacement)
+	requireNoError(t, err)
+	if batch := selectBatch(built.Registry, moved); len(moved) < 60 || len(batch) != len(moved) {
+		t.Errorf("the first revision moves %d of %d processes, expected all of at least 60", len(batch), len(moved))
 	}
 }

@@ -90,7 +90,8 @@ func (c *checker) checkSaved(reference Reference) {
 	}
 	c.report.Counts[verdict]++
 	isJustified := isExecuted(verdict) || verdict == verdictExpired && send.Kind == KindShortTimeout ||
-		verdict == verdictCancelled && send.Kind == KindCancelled || verdict == verdictChannelClosed && send.Channel != 0
+		verdict == verdictCancelled && (send.Kind == KindCancelled || flow.IsCancelledByRetirement) ||
+		verdict == verdictChannelClosed && send.Channel != 0
 	if !isJustified {
 		c.failSend("failed_without_cause", reference, "its verdict is %s", verdict)
 	}

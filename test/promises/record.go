@@ -46,7 +46,9 @@ type Flow struct {
 	// SourceFinality is the source's finality delay, and Floor the least sum of the finality delays
 	// and challenge windows over all paths.
 	SourceFinality, Floor time.Duration
-	Sends                 []Send
+	// IsCancelledByRetirement is set if one end has reached registry.PhaseCancelling by the end of the run.
+	IsCancelledByRetirement bool
+	Sends                   []Send
 	// Outcomes are those of the flow's stream in the source's outcome log, in the order of their reading.
 	Outcomes []LoggedOutcome
 }

@@ -92,7 +92,13 @@ func Run(ctx context.Context, options Options) (*Record, error) {
 	if err := r.prepareFlows(r.client.RefreshRegistry(ctx)); err != nil {
 		return nil, err
 	}
-	return r.record, r.recordRun(ctx)
+	err = r.recordRun(ctx)
+	current := r.client.RefreshRegistry(ctx)
+	for _, flow := range r.record.Flows {
+		ends, _ := current.ResolveLedgers([]string{flow.Source, flow.Destination}) // No ledger loses its name.
+		flow.IsCancelledByRetirement = current.GetPhase(ends...) >= registry.PhaseCancelling
+	}
+	return r.record, err
 }
 
 func loadGenesis(directory string) (*registry.Registry, error) {
