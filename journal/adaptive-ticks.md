@@ -49,7 +49,7 @@ A leader cannot tell whose load it sees, and longer ticks do not help against an
 cores then had a p99 of 251 ms instead of about 160, although work and waits for a core were 23 ms of the slowest 1%.
 
 The second bound is the publication delay, from a block's finality to its certificate. At edge ledgers it was 2 to 4 ms in those runs, 2.8 ms on 32 cores at 62%, and 6 to 15 ms on 16 × 2 cores. It does not separate every case:
-beside busy loops it was 9 ms too. But then the machine is completely full, and a network that fills a machine by itself has delays of 40 ms and more. So the bound is four times as tight above 98%.
+beside busy loops it was 9 ms too. But then the machine is completely full, and a network that fills a machine by itself has delays of 40 ms and more. So the bound is five times as tight above 98%.
 
 Each pair ran side by side, once, at 750 messages/s on 4 cores with 4 busy loops and other work. Compare only within a pair.
 
@@ -60,7 +60,15 @@ Each pair ran side by side, once, at 750 messages/s on 4 cores with 4 busy loops
 | 9a6fbb7e, which counts only late blocks | 150 | 605 | 91 |
 | With the tighter bound above 98% | 177 | 489 | 129 |
 
-Some loss remains: ticks of 88 to 112 ms where 70 might do. I left it, because the opposite error is a collapse.
+Those runs counted delays above 2.5 ms, and the product counts them above 4 ms. A loss remains. These are 14 ledgers at 6,000 messages/s on 32 cores, beside e47890b and other work:
+
+| Load average | Delay that counts | p99, ms: adaptive; e47890b | CPU, µs: adaptive; e47890b |
+|---|---|---|---|
+| 55 | Above 2.5 ms | 190; 158 | 365; 428 |
+| 180 | Above 4 ms | 260; 187 | 381; 482 |
+| 145 | Above 4 ms | 257; 196 | 386; 467 |
+
+I left it, because the opposite error is a collapse. The next thing to try is to ignore a machine on which the network's own share is small. A leader could estimate that from its own CPU time and its host's number of processes.
 
 ## Priority without root
 

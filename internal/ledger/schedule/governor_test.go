@@ -112,7 +112,7 @@ func TestBusyMachineCountsAsFarAsPublicationsAreDelayed(t *testing.T) {
 	for _, test := range []struct {
 		utilization            float64
 		delay, expectedPercent time.Duration
-	}{{0.96, 2, 100}, {0.96, 4, 125}, {0.96, 10, 280}, {1, 10, 125}, {1, 30, 280}, {1, 900, 400}} {
+	}{{0.96, 4, 100}, {0.96, 5, 125}, {0.96, 10, 280}, {1, 10, 125}, {1, 30, 280}, {1, 900, 400}} {
 		leader := newTestLeader(Config{})
 		leader.publicationDelay = test.delay * time.Millisecond
 		leader.runUntil(time.Minute, actor.Load{Cores: 32, Utilization: test.utilization, RunQueueRatio: 9}, getNoLag)

@@ -28,7 +28,7 @@ const (
 	// Nor does it exceed the configured one by more than delayFactor times the publication delay above ordinaryDelay.
 	// The waits of a small network beside other programs are long compared with its work, and still short.
 	// A sample counts as at most maxDelay.
-	delayFactor, ordinaryDelay, maxDelay = 20, 2500 * time.Microsecond, 50 * time.Millisecond
+	delayFactor, ordinaryDelay, maxDelay = 25, 4 * time.Millisecond, 50 * time.Millisecond
 	// If the network fills a machine, its queues grow. At fullUtilization with short delays, other programs take whatever
 	// CPU a longer interval would free, so fullDelayFactor applies.
 	fullUtilization, fullDelayFactor = 0.98, 5
