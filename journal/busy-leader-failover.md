@@ -50,8 +50,16 @@ saw the leader pause for up to 417 ms. Now every window of 2 s needs the rate. `
 The third seed's ledger had entries of 1 s, so it lost that much with its leader, and its log was never steady. From half of the busy rate on, entries now end after 310 ms less one tick.
 Such an entry still has over 100 KB. A ledger with a finality delay of 2 or 5 s is replaced within 570 ms in virtual time. Every leader with work also shares its roster, because agents needed longer than the election.
 
-Before the roster's change, that seed still had 1,087 ms for a pause and 1,420 ms for a partition, at a load average of 40 to 60. In a traced run the long timeout applied: the load reaches the busy rate only after the
-finality delays, so the fault came about when its 10 s were complete. Heartbeats every 100 ms would allow a timeout of 400 ms. That was rejected by reading, because a ledger that appends at every tick would tolerate 100 ms less of a stall.
+The `leader-*` scenarios with 7 ledgers at 10,000 messages/s, one run per cell at a load average of 50 to 175, gave these p99 values in ms:
+
+| Fault | Seed 1 | Seed 2 | Seed 3 | Seed 3 after a warm-up of 30 s instead of 15 |
+|---|---|---|---|---|
+| Kill | 258 | 262 | 306 | |
+| Pause | 712 | 716 | 1,221 | 845 |
+| Partition | 719 | 881 | 1,331 | 908 |
+
+So the third seed still misses the target. In a traced run the long timeout applied: its load reaches the busy rate only after the finality delays, and the fault comes before the 10 s are complete.
+A shorter period would bring back the elections in `test/overload` that it was lengthened for. Heartbeats every 100 ms would allow a timeout of 400 ms. That was rejected by reading, because a ledger that appends at every tick would tolerate 100 ms less of a stall.
 
 ## The leader's pauses under overload
 
