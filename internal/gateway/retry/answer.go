@@ -46,7 +46,7 @@ func (s *Scheduler) RecordOutcome(stream *Stream, group *Group, message *backlog
 	switch {
 	case f.isFirst() || s.state.ResendAt == 0:
 	case f.Attempt.Path != answer.Path:
-		s.recordDuplicate(f.Attempt.Path)
+		s.recordDuplicate(f.Attempt.Path, message)
 	case f.Attempt.Number <= answer.Number:
 		s.state.Budget.Earnings.addTokens(group.Owner, resendGain*getResendCost(message))
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/gateway/backlog"
 	"github.com/fallowmere/hopgate/internal/gateway/collections"
 	"github.com/fallowmere/hopgate/internal/gateway/quota"
+	"github.com/fallowmere/hopgate/internal/gateway/streamrules"
 	"github.com/fallowmere/hopgate/internal/pacing"
 	"github.com/fallowmere/hopgate/internal/routing"
 	"github.com/fallowmere/hopgate/ir"
@@ -74,8 +75,10 @@ type linkPace struct {
 	Tokens quota.SharedRate `json:",omitzero"`
 	Limit  quota.RateLimit
 	Height uint64
-	// DuplicateAt is when an earlier attempt last made a resend over the link needless. That counts as a queue.
-	DuplicateAt ir.Time `json:",omitempty"`
+	// DuplicateCost is that of the resends over the link which earlier attempts have made needless since DuplicatesSince.
+	// ExcessAt is when that last reached a quarter of the rate, which counts as a queue.
+	DuplicateCost             int64   `json:",omitempty"`
+	DuplicatesSince, ExcessAt ir.Time `json:",omitempty"`
 }
 
 func getResendCost(m *backlog.Message) int64 { return 1 + int64(len(m.Payload)/bytesPerToken) }
@@ -124,7 +127,7 @@ func (s *Scheduler) openPace(path ir.Path, index int) *linkPace {
 		return pace
 	}
 	load := s.getLinkLoad(id)
-	if pace.DuplicateAt >= pace.Rate.AdjustedAt && pace.DuplicateAt != 0 {
+	if pace.ExcessAt >= pace.Rate.AdjustedAt && pace.ExcessAt != 0 {
 		load = ir.LoadQueued
 	}
 	profile := s.block.Registry.GetProfile(id)
@@ -190,9 +193,18 @@ func (s *Scheduler) takeTokens(owner string, f *flight, path ir.Path, message *b
 	}
 }
 
-// recordDuplicate follows a resend over path that an earlier attempt has made needless.
-func (s *Scheduler) recordDuplicate(path ir.Path) {
-	if pace := s.state.Budget.Paces[path[0]]; pace != nil {
-		pace.DuplicateAt = s.block.Time
+// recordDuplicate follows a resend of message over path that an earlier attempt has made needless. Every outage ends with
+// a few, which say nothing about the rest of its backlog.
+func (s *Scheduler) recordDuplicate(path ir.Path, message *backlog.Message) {
+	const interval = streamrules.AcknowledgementInterval
+	pace, now := s.state.Budget.Paces[path[0]], s.block.Time
+	if pace == nil {
+		return
+	}
+	if now.Sub(pace.DuplicatesSince) >= interval {
+		pace.DuplicateCost, pace.DuplicatesSince = 0, now
+	}
+	if pace.DuplicateCost += getResendCost(message); 4*pace.DuplicateCost >= pace.Limit.PerSecond*int64(interval/ir.Second) {
+		pace.ExcessAt = now
 	}
 }

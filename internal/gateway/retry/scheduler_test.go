@@ -271,6 +271,25 @@ func TestSlowAcknowledgementsCauseNoDetour(t *testing.T) {
 	}
 }
 
+func TestOnlyManyDuplicatesSlowTheResends(t *testing.T) {
+	for duplicateCount, expectsReduction := range map[uint64]bool{10: false, 1500: true} {
+		f := newFixture(t)
+		for range 8000 {
+			f.saveMessage(ir.Hour, 0)
+		}
+		f.reportFault(ir.LinkStalled, 0, "hub")
+		f.runBlocks(2 * blockInterval)
+		pace := f.state.Budget.Paces[f.getPath("twin")[0]]
+		rate := pace.Rate.PerSecond
+		for sequence := range duplicateCount {
+			f.settleMessage(sequence+1, f.attempts[sequence][0])
+		}
+		if f.runBlocks(blockInterval); (pace.Rate.PerSecond < rate) != expectsReduction {
+			t.Errorf("%d duplicates change the rate from %d to %d", duplicateCount, rate, pace.Rate.PerSecond)
+		}
+	}
+}
+
 func TestReportInEveryBlockCausesOneSearchPerInterval(t *testing.T) {
 	f := newFixture(t)
 	group := f.stream.FindGroup(f.saveMessage(ir.Hour, 0))
