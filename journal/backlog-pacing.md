@@ -56,6 +56,15 @@ Three times that long was the first choice. A source with 12 s of finality then 
 | The last second with a median above 500 ms | 22 | 8 | 2 |
 | Of a backlog of 31,500, 10% remain after | 24 s | 16 s | 19 s |
 
+The same experiment on other networks, one run each:
+
+| Outage | Backlog | 99% of it has executed after | p99 of new unordered messages from 2 s on |
+|---|---|---|---|
+| The reference network's `hub-a` for 30 s, 3,000/s | 14,301 | 15 s, of those that took no detour | 174 ms |
+| The busiest destination of 8 ledgers for 10 minutes, 500/s | 112,197 | 27 s | 94 ms |
+
+No new message with 10 s beyond its floor expired in any of these runs, but none did before either: an unlimited CPU hides that.
+
 What remains in the outbox is the traffic that was inside a challenge window before the stopped link. No source can hold that back.
 
 ## The pace
@@ -86,11 +95,28 @@ One controller, `internal/pacing`, serves sources and relayers. Its input has th
 - **A link that resumed reported the outage's length as its delay**, and new messages took detours of 17 s to avoid a wait of 2 s. It reports the wait of a new batch now.
 - **Timeouts that a stop explained degraded their path** for 4 s after it.
 - **The relayer paced by the sender's block time.** The small batches of an outage then took as long as full ones: 97 messages with 10 s to spare expired in `deadlines-long-outage`. They count by their bytes now.
+- **One duplicate counted as a queue**, and every outage ends with a few. That 10-minute backlog took 42 s. Now a quarter of the resends must be duplicates.
+- **A late reverse link sent new messages on detours**, although it delays only acknowledgements.
 - **`status` said that the source had dropped a withheld message.**
 - **An idle source made one block per finality delay**, by reading, so its resends would have been bursts. Paced resends ask for continuous blocks.
 - In the reference network with a lossy hub, I suspected the scheduler of seconds per block. In virtual time at 1,500 messages/s it takes about 1 ms per replica and second.
 
+## Real processes
+
+Single runs on a shared machine that was always busy, so every rate grew slowly.
+
+| Scenario | Size | Result |
+|---|---|---|
+| `hub-failover` | 9 ledgers, 2,000/s, 15 s window | New messages 198 ms; the last held one 12.9 s after one floor |
+| `hub-lossy` | 9 ledgers, 2,000/s | 248 ms from 15 s on |
+| `hub-limited` | 14 ledgers, 6,000/s | 158 ms from 15 s on, with 19 retries |
+| `deadlines-long-outage` | 10 ledgers, 2,000/s, 70 s | No avoidable expiry, and 205 ms on other paths |
+| `transit-outage` | 10 ledgers, 2,000/s | Missed: new messages 682 ms, by detours of 0.6 s until 6 s after the outage. 13,745 drained in 17 s, against 3.3 s |
+| `link-outage` | The same, before the fix of the reverse link | Missed: 743 ms by detours, and 6.7 s against 2.2 s |
+
+The scenarios with deadlines counted each message behind an expired one on its channel as an avoidable expiry. They now judge the first.
+
 ## Open
 
-- After a 30 s outage on an idle network, the ramp and the floors take most of the time, so the drain misses 80% of the spare capacity. It reaches that only for a long backlog.
+- After a 30 s outage on an idle network, the ramp and the floors take most of the time, so the drain misses 80% of the spare capacity. The model reaches that after the ramp; no real run has shown it.
 - Ledgers behind a challenge window get a resent backlog at the rate that the ledgers before it allowed. New messages on that link wait if they cannot take it.

@@ -73,4 +73,4 @@ A hub with a twin dies under a 10-minute window, on 5 ledgers in virtual time, w
 | 500/s | 300,000 | 114 s | 500 |
 
 **The target of one floor plus 15 s thus holds only up to about 30,000 held messages on 5 ledgers, or 5,000 per source on 60.** New ordered messages wait as long for their predecessors. At the peak a hub holds
-over a million, which would need 100,000 resends per second. A signal of a path's spare capacity would let the rate rise on an idle network.
+over a million, which would need 100,000 resends per second. A signal of a path's spare capacity would let the rate rise on an idle network. `backlog-pacing.md` adds one.

@@ -1,4 +1,4 @@
-Commit e47890b has the code that this file describes. That code is not in the product.
+Commit e47890b has the code that this file describes. That code is not in the product. `backlog-pacing.md` has the design that is.
 
 # Sublinks and receiver pacing
 
