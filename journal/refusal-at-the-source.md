@@ -1,0 +1,59 @@
+# Refusal at the source
+
+## Problem
+
+A source saved everything while a ledger ahead was overloaded. At twice its capacity 635ed7f lost more than half of its throughput, and accepted messages had a p99 of 137 s.
+[The controller of e47890b](congestion.md) ended that collapse, but carried only half to two thirds of the capacity: each ledger and link advertised a rate, a source obeyed
+the lowest, and one saturated machine made up to 42 of them cut at once, each from a throughput that the others had lowered already.
+
+## Choices
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Who computes the limit? | Each source, from a queue's delay and its own history of admissions. The delay says which admission is being served, like an acknowledgement, so this is a window | A rate from the queue's owner, as in e47890b. Rejected by its measurements: with one hidden cause, the cuts compound |
+| | | A stateless function of the delay. Rejected by calculation: it is stable only if the delay spans several finality delays. It remains as the floor |
+| How do hints travel? | In the signed advertisements of [link state](link-state.md), every 250 ms while something is late | Frames of their own to interested sources. Not built |
+| What protects a light source? | The queue's owner states the max-min level for half of its arrivals, and sources below it are exempt | The mean per source. Rejected by calculation: 58 idle sources pull it below a legitimate one |
+| Where is a send refused? | At admission, as a whole transaction | Queues at the source, as in e47890b. They held most of the defects of [its review](congestion-review.md) |
+| How does a large transaction pass? | As a whole, and its client waits. The Go SDK returns refused transactions to its queue and divides them | A refusal by size. Earlier SDKs cannot divide a transaction |
+
+## The model
+
+`internal/congestion/model_test.go` has the reference network's 60 sources with their weights and finality delays (0.4 to 12 s), the production `Table`, a capacity that varies by 20%, and
+one server behind many queues that each report with their own error. One seed per cell, 120 s at twice the capacity unless stated.
+
+| Controller | One hub: throughput, p99 wait | One disk behind 30 queues | Bursty queues at 90% load: throughput of 0.90 |
+|---|---|---|---|
+| Onset at 0.8 s (fd830fbb) | 1.00, 1.9 s | 1.00, 1.8 s | not modelled yet |
+| With the filters for noise, onset at 0.8 s | 1.00, 2.2 s | 1.00, 1.9 s | 0.89 |
+| Onset at 1.1 s (8c9f882b) | 1.00, 2.9 s | 1.00, 2.5 s | 0.90, no refusal |
+| Onset at 1.5 s after 1.7 s | 1.00, 3.6 s | 1.00, 3.1 s | 0.90, no refusal |
+| The same with a faster drain, for five minutes (chosen; 10 queues) | 1.00, 3.15 s | 1.00, 3.3 s | not measured |
+
+The slowest 1% are the messages from before the first limits took effect, so the onset decides the p99, and the target of 3 s is missed by that choice. Later the wait is 1.2 to 2.2 s.
+A single source with a finality delay of 2 s that offers three times the capacity fills the queue for 8 to 9 s once. Only sublinks or a slow start would avoid that, and a slow start would throttle a legitimate step.
+
+## Undoing a limit
+
+| Rule | Result in the model |
+|---|---|
+| The source has cut its own rate by 40%, and the delay has not fallen | Wrong both ways. Distant sources gave up in a real overload (p99 23 s), and under a constant false delay the throughput stayed at 0.50 of 0.90 |
+| The queue's total arrivals have fallen by more than would have drained it | No wrong undo, but 0.68: most of the cut precedes the plateau |
+| The same, and also if they have risen | Wrong undos again: p99 3.6 to 5.5 s |
+| The second rule, or the delay is constant for 6 s while the limit is at its floor or has halved. The target then moves above that delay, and returns if the delay rises (chosen) | 0.86 to 0.88 |
+
+## What real processes showed
+
+- **Delays are sawtooths.** A full disk commits in bursts of a second, and a saturated machine stalls each process in turn. The first controller took one tooth for growth, and the slope of two samples for the
+  capacity: it cut a source from 5,000 to 67 messages/s. On the reference network at 30,000/s with 12% stolen time that raised the p99 from 0.2 to 1.7 s, and on 16 two-core machines to 15 s. The absence of a hint now counts as an empty queue,
+  the target grows with the zigzag, and the onset is later. These changes were not measured separately.
+- **A false limit costs more than a short queue**, because a refusal holds all of a producer's destinations. After an outage, one limited path delayed unaffected messages by 26 s. Hence the rules for backlogs, and for queues that carry under a quarter of a transaction.
+- **A window must not refill a gap.** After a deep cut, the source sent at twice the capacity to fill its pipeline, and hints had ceased by then. In the model, without that and with a lower bound on the served rate that falls with the delay, the p99 after the onset of a fivefold overload fell from 14.9 to 2.0 s.
+- **The API had a queue that nothing measured.** Accepted messages waited 19 s in the stage `submit` of a starved leader. A streamed transaction that waits 1 s is now refused. The cause was inferred from the absence of limits, and not confirmed.
+
+## Rate limits
+
+A known limit needs no feedback, so the same division among clients applies at 15/16 of it. That alone left the debt of one large batch at the receiver, which blocked every client. Forgiving the debt would have
+let a neighbour ignore the limit. Instead, batches within half of the limit pass while the other half repays it. A limited link no longer becomes slow, so a source that keeps refusing logs the fault `limited` to try other paths.
+
+The share in `Apply` (`source/link_share.go`) stays: blocks of rules version 3 replay through it, and the Go producers of 635ed7f need it to divide their transactions.
