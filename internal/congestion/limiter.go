@@ -28,14 +28,15 @@ const (
 )
 
 const (
-	// A limit starts if a delay is the highest of onsetWindow, and the queue has not been empty for minOnsetDuration.
+	// A limit starts if a delay is the highest of onsetWindow, and the queue has not been empty for minOnsetDuration. The
+	// window grows with the delay, because the bursts of a full disk do.
 	minOnsetDuration, onsetWindow ir.Duration = 1700, 5000
 	// rateWindow is the interval over which rates are measured.
 	rateWindow ir.Duration = 3000
 	// A hint is valid for quietTimeout. A limit ends after releaseTimeout without a late hint and without a refusal.
 	quietTimeout, releaseTimeout ir.Duration = 1200, 3000
 	// A queue that has been blocked for blockedTimeout has an outage, which ends its limit.
-	blockedTimeout = 5 * ir.Second
+	blockedTimeout = 12 * ir.Second
 	// A queue that is blocked for less than maxBurstInterval works in bursts, and its next one shows the delay.
 	maxBurstInterval = 1500
 	// The target grows by jitterFactor times the mean zigzag of about jitterSampleCount samples, up to maxJitter.
@@ -101,7 +102,7 @@ func (l *limiter) addHint(hint Hint, start onset, now ir.Time) {
 		// The entries have left in one burst, such as a commit, and waited from the previous delay down to this one.
 		delay = max(delay, (delay+toSeconds(previous.Delay))/2)
 	}
-	l.delays = append(l.delays.getSince(now.Add(-onsetWindow)), point{now, delay})
+	l.delays = append(l.delays.getSince(now.Add(-onsetWindow-2*min(hint.Delay, blockedTimeout))), point{now, delay})
 	l.jitter += (l.delays.measureZigzag() - l.jitter) / jitterSampleCount
 	l.updateBaseline(delay, now)
 	if l.rate > 0 { // A single late sample is no reason for a cut.
