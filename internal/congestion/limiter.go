@@ -28,9 +28,8 @@ const (
 )
 
 const (
-	// A limit starts if a delay is the highest of onsetWindow, and the queue has not been empty for minOnsetDuration. The
-	// window grows with the delay, because the bursts of a full disk do.
-	minOnsetDuration, onsetWindow ir.Duration = 1700, 5000
+	// A limit starts only at a delay that is the highest of onsetWindow. The window grows with the delay, because the bursts of a full disk do.
+	onsetWindow ir.Duration = 5000
 	// rateWindow is the interval over which rates are measured.
 	rateWindow ir.Duration = 3000
 	// A hint is valid for quietTimeout. A limit ends after releaseTimeout without a late hint and without a refusal.
@@ -44,12 +43,20 @@ const (
 	historyLength                              = 2 * ir.Minute
 )
 
-// onset is the delay at which a limit starts, and by how much it must have grown within onsetWindow.
-type onset struct{ delay, growth float64 }
+// onset is the delay at which a limit starts, by how much it must have grown, and for how long the queue must have stood.
+type onset struct {
+	delay, growth float64
+	duration      ir.Duration
+}
 
-// A false limit costs more than a short queue, because a producer's other messages wait too. Around an outage, resends and
-// backlogs form queues, and they yield without a limit.
-var normalOnset, outageOnset = onset{delay: 1.5, growth: 0.1}, onset{delay: 4, growth: 2}
+var (
+	// A false limit costs more than a short queue, because a producer's other messages wait too.
+	normalOnset = onset{delay: 1.5, growth: 0.1, duration: 1700}
+	// In an overload the longest queue moves, and each late start would let another one fill.
+	overloadOnset = onset{delay: lateDelay, growth: 0.1, duration: 450}
+	// Around an outage, resends and backlogs form queues, and they yield without a limit.
+	outageOnset = onset{delay: 4, growth: 2, duration: 1700}
+)
 
 // limiter is a source's state about one queue, from its first hint until it has been quiet for releaseTimeout.
 type limiter struct {
@@ -143,7 +150,7 @@ func (l *limiter) isGrowing(start onset) bool {
 		}
 	}
 	return last.value >= max(l.getTarget()+maxExcess, l.baseline+start.delay) && last.value >= standing[0].value+start.growth &&
-		last.time.Sub(standing[0].time) >= minOnsetDuration &&
+		last.time.Sub(standing[0].time) >= start.duration &&
 		earlier.getLast().value >= last.value/2 &&
 		!slices.ContainsFunc(earlier, func(p point) bool { return p.value >= last.value })
 }

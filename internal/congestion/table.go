@@ -14,6 +14,8 @@ const (
 	MaxReach = 30 * ir.Second
 	// outageDuration is how long after a link's stop or its end the queues are attributed to resends and backlogs.
 	outageDuration = ir.Minute
+	// An overload is certain from a refusal at overloadDelay, until overloadDuration has passed without one at lateDelay.
+	overloadDelay, overloadDuration = 3 * ir.Second, 30 * ir.Second
 	// A transaction passes if limited queues carry less than minLimitedFraction of it and are at most maxToleratedDelay late.
 	// A refusal would delay far more messages than those queues do.
 	minLimitedFraction, maxToleratedDelay = 0.25, 6 * ir.Second
@@ -58,8 +60,8 @@ type Table struct {
 	limiters map[Queue]*limiter
 	// now is the time of the last Advance.
 	now ir.Time
-	// outageOnset applies before outageUntil.
-	outageUntil ir.Time
+	// outageOnset applies before outageUntil, and otherwise overloadOnset before overloadUntil.
+	outageUntil, overloadUntil ir.Time
 }
 
 // IsEmpty reports whether no queue has a limit or a recent hint.
@@ -84,6 +86,8 @@ func (t *Table) SetHints(ledger ir.LedgerID, hints []Hint, now ir.Time) {
 	start := normalOnset
 	if now < t.outageUntil {
 		start = outageOnset
+	} else if now < t.overloadUntil {
+		start = overloadOnset
 	}
 	for _, hint := range hints {
 		l := t.openLimiter(hint.Queue, now)
@@ -147,7 +151,9 @@ func (t *Table) Check(client string, loads []Load, totalCost float64, now ir.Tim
 		if wait == 0 {
 			continue
 		}
-		l.recordRefusal(now)
+		if l.recordRefusal(now); l.hint.Delay >= overloadDelay || now < t.overloadUntil && toSeconds(l.hint.Delay) >= lateDelay {
+			t.overloadUntil = now.Add(overloadDuration)
+		}
 		if retryAfter := ir.Duration(math.Ceil(wait * float64(ir.Second))); refusal == nil || retryAfter > refusal.RetryAfter {
 			refusal = &Refusal{
 				Queue: load.Queue, Delay: t.GetDelay(load.Queue), RetryAfter: retryAfter, Rate: rate, Cost: load.Cost,

@@ -69,11 +69,11 @@ func TestLimitThatDoesNotReduceTheDelayIsUndone(t *testing.T) {
 		server := m.addServer(5, newConstant(40_000))
 		server.getExtraDelay = func(second float64) float64 { return min(max(second-10, 0)/2, delay) }
 		m.addReferenceSources(server, newConstant(30_000))
-		m.run(90 * ir.Second)
-		rate, _ := m.measureService(nil, 40+2*delay, 90)
+		m.run(120 * ir.Second)
+		rate, _ := m.measureService(nil, 40+2*delay, 120)
 		expectAtLeast(t, "the throughput", rate, 0.95*30_000)
 		expectAtLeast(t, "the last refusal", m.findLastRefusal(), 10)
-		expectAtMost(t, "the last refusal", m.findLastRefusal(), 80)
+		expectAtMost(t, "the last refusal", m.findLastRefusal(), 100)
 	}
 }
 
@@ -142,4 +142,13 @@ func TestShortQueueAfterAnOutageSetsNoLimit(t *testing.T) {
 			t.Errorf("with hasOutage %t there are %d refusals", hasOutage, len(client.refused))
 		}
 	}
+}
+
+func TestSecondQueueOfAnOverloadIsLimitedSooner(t *testing.T) {
+	m := newModel(1)
+	source := m.addSource(500)
+	first := m.addClient(source, m.addServer(1, newConstant(5000)), newStep(0, 20_000, 5, 20))
+	second := m.addClient(source, m.addServer(1, newConstant(5000)), newStep(0, 20_000, 25, 40))
+	m.run(40 * ir.Second)
+	expectAtMost(t, "the time to the second limit", getSecond(second.refused[0].time)-25, getSecond(first.refused[0].time)-5-0.4)
 }
