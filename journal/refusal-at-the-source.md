@@ -57,3 +57,18 @@ A known limit needs no feedback, so the same division among clients applies at 1
 let a neighbour ignore the limit. Instead, batches within half of the limit pass while the other half repays it. A limited link no longer becomes slow, so a source that keeps refusing logs the fault `limited` to try other paths.
 
 The share in `Apply` (`source/link_share.go`) stays: blocks of rules version 3 replay through it, and the Go producers of 635ed7f need it to divide their transactions.
+
+## Results on real processes
+
+Single runs on generated topologies, on a shared machine with a load average of 30 to 230. Every audit was clean.
+
+| Scenario | Controller | Result |
+|---|---|---|
+| `neighbour-rate-limit`, `neighbour-bulk`; 8 ledgers, a peak of 3,000/s | Before 8c9f882b | The light client had a p99 of 570 and 286 ms, and no refusal |
+| `neighbour-hub`; 8 ledgers, one source at about four times the capacity of a hub on one core | 8c9f882b | Missed: 3.3 s beside the heavy source, 9.8 s on its link, and 8 refusals |
+| `overload-cpu`; 10 ledgers on 3 cores | fd830fbb | 75% of the best throughput, p99 17 s, 0.1% retries, no refusal from 15 s afterwards |
+| `overload-disk`; 8 ledgers at 8 MB/s each, 36,000/s offered, three runs | 484c1ba0 with three successive changes | 73 to 77% in the first two and 70% in the last, p99 15, 36 and 23 s, 0.2 to 1.9% retries. The second had not recovered after 20 s |
+| The same at 3 MB/s, 18,000/s offered | 484c1ba0 | 10% retries, the slowest 1% at 50 s, and not recovered after 25 s |
+
+The disk runs miss their targets by far. A throttled disk stops the hub leader's event loop for 2 to 10 s at a time, so hints are rare, the first limit comes 5 to 13 s after the load, and short stops look like outages.
+Only a stop of 5 s now counts as one. The stalls themselves, probably writes of the state on that loop, are the next thing to remove.

@@ -73,7 +73,7 @@ type limiter struct {
 	jitter float64
 	// timeoutExponent lengthens plateauTimeout after each baseline that proved to be a queue.
 	timeoutExponent int
-	// share is the recent peak of Arrivals.Share, which is too low while limited sources let the queue drain.
+	// share is the moving average of Arrivals.Share, which is too low while a queue drains, and too high after its stall.
 	share float64
 
 	admitted admittedHistory
@@ -96,7 +96,7 @@ func (l *limiter) addHint(hint Hint, start onset, now ir.Time) {
 	if l.hint = hint; hint.Delay == 0 {
 		l.hint.Arrivals, delay = previous.Arrivals, toSeconds(MinDelay)/2
 	} else {
-		l.share = max(float64(hint.Share), l.share*math.Exp(-toSeconds(now.Sub(l.hintedAt))/shareDecayTime))
+		l.share += (float64(hint.Share) - l.share) * (1 - math.Exp(-toSeconds(now.Sub(l.hintedAt))/shareDecayTime))
 		l.hintedAt = now
 	}
 	if hint.IsBlocked {

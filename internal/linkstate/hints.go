@@ -1,6 +1,7 @@
 package linkstate
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/fallowmere/hopgate/internal/congestion"
@@ -8,6 +9,9 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
+
+// minOutageDuration is the time from which a reported stop is an outage. An overloaded ledger has shorter ones.
+const minOutageDuration = 5 * ir.Second
 
 // maxBacklogGrowth is how far the delay of an outage's backlog may rise again before it counts as an overload.
 const maxBacklogGrowth = 5 * ir.Second
@@ -46,8 +50,11 @@ func (s *session) measureQueues() {
 		for _, link := range peer.links {
 			switch {
 			case link.detector.fault.IsStopped():
-				link.backlogDelay = ir.Duration(ir.Never)
+				if link.stoppedAt = cmp.Or(link.stoppedAt, s.now); s.now.Sub(link.stoppedAt) >= minOutageDuration {
+					link.backlogDelay = ir.Duration(ir.Never)
+				}
 			case peer.heardAt > s.measuredAt:
+				link.stoppedAt = 0
 				link.updateBacklog()
 				for queue, kind := range [queueCount]congestion.Kind{deliveryQueue: congestion.KindLink, claimQueue: congestion.KindClaim} {
 					addHint(congestion.Hint{
@@ -74,12 +81,12 @@ func (l *outboundLink) updateBacklog() {
 	}
 }
 
-// noteOutages tells the limits when the number of stopped links has changed.
+// noteOutages tells the limits when the number of links with an outage has changed.
 func (s *session) noteOutages() {
 	var count int
 	for _, advertised := range s.database.advertisements {
 		for _, report := range advertised.reports {
-			if report.Fault.IsStopped() {
+			if report.Fault.IsStopped() && s.now.Sub(report.Time) >= minOutageDuration {
 				count++
 			}
 		}

@@ -39,7 +39,9 @@ type outboundLink struct {
 	detector  detector
 	// hinted is the sample of the last measureQueues.
 	hinted sample
-	// backlogDelay is the lowest delay since a stop, or 0 once that backlog has ended.
+	// stoppedAt is the start of the current stop, or 0.
+	stoppedAt ir.Time
+	// backlogDelay is the lowest delay since an outage, or 0 once that backlog has ended.
 	backlogDelay ir.Duration
 }
 
