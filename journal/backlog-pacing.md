@@ -97,6 +97,7 @@ One controller, `internal/pacing`, serves sources and relayers. Its input has th
 - **The relayer paced by the sender's block time.** The small batches of an outage then took as long as full ones: 97 messages with 10 s to spare expired in `deadlines-long-outage`. They count by their bytes now.
 - **One duplicate counted as a queue**, and every outage ends with a few. That 10-minute backlog took 42 s. Now a quarter of the resends must be duplicates.
 - **A late reverse link sent new messages on detours**, although it delays only acknowledgements.
+- **A stop counted as confirmed after one round trip, even without traffic.** A false report then let a later burst with short timeouts expire. It now needs an unanswered probe.
 - **`status` said that the source had dropped a withheld message.**
 - **An idle source made one block per finality delay**, by reading, so its resends would have been bursts. Paced resends ask for continuous blocks.
 - In the reference network with a lossy hub, I suspected the scheduler of seconds per block. In virtual time at 1,500 messages/s it takes about 1 ms per replica and second.

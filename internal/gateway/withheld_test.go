@@ -38,7 +38,11 @@ func TestFalseStopOfEveryPathExpiresNoMessage(t *testing.T) {
 	f.HasLinkReports = false
 	f.reportLink("hub", "gamma", ir.LinkStalled, 0)
 	f.reportLink("bypass", "gamma", ir.LinkStalled, 0)
-	for range 50 {
+	for round := range 100 {
+		if round%50 == 0 { // Without traffic, no answer refutes a report and no timeout confirms it.
+			f.Settle(5 * ir.Minute)
+			f.Run(3 * ir.Minute)
+		}
 		for _, slack := range []ir.Duration{5 * ir.Second, ir.Minute, 140 * ir.Second, ir.Hour} {
 			send := newTimedSend("", windowFloor+slack)
 			send.Destination = gamma

@@ -75,8 +75,12 @@ func (s *Scheduler) isBehindLastingStop(stream *Stream, path ir.Path, deadline i
 		if index > 0 {
 			lead = routing.GetFloor(current, ir.NewPath(path[:index]...))
 		}
-		// The report may be false until an answer to the attempts that followed it would have arrived.
-		confirmedAt := link.StoppedAt.Add(s.GetRoundTrip(path))
+		// The report may be false until an answer to a probe that followed it would have arrived.
+		probedAt := now
+		if record := stream.findPath(path); record != nil && record.FirstProbe.Number != 0 && record.LastProbe.Time >= link.StoppedAt {
+			probedAt = max(record.FirstProbe.Time, link.StoppedAt)
+		}
+		confirmedAt := probedAt.Add(s.GetRoundTrip(path))
 		if now >= link.StoppedAt.Add(lead) &&
 			(now >= confirmedAt || deadline >= confirmedAt.Add(routing.GetFloor(current, path)+detourLead)) {
 			return s.getCondition(stream, path) == conditionDown
