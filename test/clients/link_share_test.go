@@ -77,7 +77,11 @@ func TestProducerSavesUnorderedMessagesInOrderOverARateLimitedLink(t *testing.T)
 		network.RequireNoError(err)
 		for index := range 800 {
 			message := client.Message{Destination: "b", Ordered: index%10 == 0}
-			network.RequireNoError(producer.Send(t.Context(), message, checkResult))
+			testnet.WaitUntil(t, "the producer accepts the message", func() bool {
+				err = producer.Send(t.Context(), message, checkResult)
+				return !options.RefuseWhenOverloaded || !ir.AsError(err, ir.CodeInternal).IsTransientRefusal()
+			})
+			network.RequireNoError(err)
 		}
 		network.RequireNoError(producer.Close(t.Context()))
 	}
