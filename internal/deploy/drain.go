@@ -18,8 +18,8 @@ import (
 	"github.com/fallowmere/hopgate/registry"
 )
 
-// handoverTimeout bounds the wait for the leaders of drained processes, which normally takes under a second.
-const handoverTimeout = 15 * time.Second
+// drainTimeout bounds each wait for the other members, and that for the handovers, which normally takes under a second.
+const drainTimeout = 30 * time.Second
 
 // Errors of Drainer.Drain, after which the other groups can still spare the processes.
 var (
@@ -87,7 +87,7 @@ func (d *Drainer) listGroups() []topology.QuorumGroup {
 
 // memberState is the result of a probe of one member of a group.
 type memberState struct {
-	isRunning bool
+	isRunning, isDrained bool
 	// err is why the group cannot count on the member.
 	err error
 }
@@ -95,7 +95,7 @@ type memberState struct {
 func (d *Drainer) probeMember(ctx context.Context, name string) memberState {
 	process := d.current.GetProcess(name)
 	status, err := probe.FetchStatus(ctx, d.probe.credentials, process, probe.StatusRequest{})
-	state := memberState{isRunning: err == nil || errors.Is(err, probe.ErrStatusUnsupported)}
+	state := memberState{isRunning: err == nil || CheckListening(ctx, process) == nil, isDrained: status.IsDrained}
 	switch {
 	case d.isSelected(name):
 	case status.IsDrained:
@@ -109,7 +109,8 @@ func (d *Drainer) probeMember(ctx context.Context, name string) memberState {
 }
 
 // probeQuorums fails if a group runs with a quorum, and has too few ready members without the selected ones.
-func (d *Drainer) probeQuorums(ctx context.Context) error {
+// mayRecover is set unless stopped and drained members alone cause that.
+func (d *Drainer) probeQuorums(ctx context.Context) (mayRecover bool, err error) {
 	groups, states := d.listGroups(), map[string]memberState{}
 	var mutex sync.Mutex
 	_ = forEach(listPeers("", groups), func(name string) error {
@@ -120,12 +121,15 @@ func (d *Drainer) probeQuorums(ctx context.Context) error {
 		return nil
 	})
 	var broken []string
-	causes := map[string]bool{}
+	causes, mayRecover := map[string]bool{}, true
 	for _, group := range groups {
-		runningCount, readyCount, isAffected, threshold := 0, 0, false, len(group.Members)-group.Tolerance
+		runningCount, stayingCount, readyCount, isAffected, threshold := 0, 0, 0, false, len(group.Members)-group.Tolerance
 		for _, name := range group.Members {
 			if states[name].isRunning {
 				runningCount, isAffected = runningCount+1, isAffected || d.isSelected(name)
+			}
+			if !d.isSelected(name) && states[name].isRunning && !states[name].isDrained {
+				stayingCount++
 			}
 			if !d.isSelected(name) && states[name].err == nil {
 				readyCount++
@@ -134,6 +138,7 @@ func (d *Drainer) probeQuorums(ctx context.Context) error {
 		if !isAffected || runningCount < threshold || readyCount >= threshold {
 			continue
 		}
+		mayRecover = mayRecover && stayingCount >= threshold
 		broken = append(broken, fmt.Sprintf("%s (%d ready members left, %d needed)", group.Name, readyCount, threshold))
 		for _, name := range group.Members {
 			if err := states[name].err; err != nil {
@@ -142,13 +147,13 @@ func (d *Drainer) probeQuorums(ctx context.Context) error {
 		}
 	}
 	if len(broken) == 0 || ctx.Err() != nil {
-		return ctx.Err()
+		return false, ctx.Err()
 	}
 	detail := ""
 	if len(causes) > 0 {
 		detail = ". Not ready: " + joinFirst(slices.Sorted(maps.Keys(causes)))
 	}
-	return ir.Errorf(ir.CodeUnavailable, "stopping host %s would break the quorum of %s%s", d.host, joinFirst(broken), detail)
+	return mayRecover, ir.Errorf(ir.CodeUnavailable, "stopping host %s would break the quorum of %s%s", d.host, joinFirst(broken), detail)
 }
 
 // joinFirst lists the first few of items.
@@ -161,10 +166,10 @@ func joinFirst(items []string) string {
 }
 
 // CheckQuorums fails if stopping the processes would break the quorum of a ledger, a signer group or a link's relayers.
-// It outlasts an election.
+// It waits for members that are slow, recovering or in an election.
 func (d *Drainer) CheckQuorums(ctx context.Context) error {
 	for start := time.Now(); ; {
-		if err := d.probeQuorums(ctx); err == nil || time.Since(start) > quorumTimeout || !timeutil.Sleep(ctx, lossPollInterval) {
+		if mayRecover, err := d.probeQuorums(ctx); !mayRecover || time.Since(start) > drainTimeout || !timeutil.Sleep(ctx, lossPollInterval) {
 			return err
 		}
 	}
@@ -173,7 +178,9 @@ func (d *Drainer) CheckQuorums(ctx context.Context) error {
 // SetDrained starts or ends the drain of the running processes.
 func (d *Drainer) SetDrained(ctx context.Context, isDrained bool) error {
 	return forEach(d.processes, func(process registry.Process) error {
-		status, err := probe.FetchStatus(ctx, d.probe.credentials, &process, probe.StatusRequest{IsDrained: &isDrained})
+		status, err := retrySlowProbe(ctx, &process, func() (probe.Status, error) {
+			return probe.FetchStatus(ctx, d.probe.credentials, &process, probe.StatusRequest{IsDrained: &isDrained})
+		})
 		switch {
 		case err == nil && status.IsDrained != isDrained || errors.Is(err, probe.ErrStatusUnsupported):
 			return fmt.Errorf("%s has not changed its drain: %w", process.Name, ErrDrainUnsupported)
@@ -189,7 +196,8 @@ func (d *Drainer) ListLeaders(ctx context.Context) (names []string) {
 	var mutex sync.Mutex
 	_ = forEach(d.processes, func(process registry.Process) error {
 		if process.Role == registry.RoleReplica {
-			if status, err := d.probe.getStatus(ctx, &process); err == nil && (status.IsElected || status.Leader) {
+			status, err := retrySlowProbe(ctx, &process, func() (netdir.ReplicaStatus, error) { return d.probe.getStatus(ctx, &process) })
+			if err == nil && (status.IsElected || status.Leader) {
 				mutex.Lock()
 				defer mutex.Unlock()
 				names = append(names, process.Name)
@@ -220,7 +228,7 @@ func (d *Drainer) Drain(ctx context.Context, onProgress func(leaderCount int)) e
 		if len(leaders) == 0 {
 			return d.CheckQuorums(ctx) // It returns once the new leaders serve.
 		}
-		if time.Since(start) > handoverTimeout {
+		if time.Since(start) > drainTimeout {
 			return fmt.Errorf("%s still leads: %w", joinFirst(leaders), ErrStillLeading)
 		}
 		if len(leaders) != previousCount {

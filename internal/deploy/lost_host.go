@@ -88,10 +88,11 @@ func (l *HostLoss) inspectLedger(ctx context.Context, record *registry.Ledger) (
 	var silent, damaged []string
 	currentCount, majority := 0, (len(lost)+len(survivors))/2+1
 	for _, name := range survivors {
-		status, err := l.probe.getStatus(ctx, l.current.GetProcess(name))
+		process := l.current.GetProcess(name)
+		status, err := retrySlowProbe(ctx, process, func() (netdir.ReplicaStatus, error) { return l.probe.getStatus(ctx, process) })
 		switch {
 		case err != nil:
-			silent = append(silent, name+" on host "+l.current.GetProcess(name).Host)
+			silent = append(silent, name+" on host "+process.Host)
 		case status.State != string(ledger.RoleRecovering) && !status.AwaitsRestore:
 			currentCount++
 		case !status.HasOriginalDisk:

@@ -232,3 +232,14 @@ func listHealthy(ctx context.Context, p *prober, current *registry.Registry, mem
 	group.Wait()
 	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
 }
+
+// retrySlowProbe repeats request up to twice while it fails although process accepts connections, as on a busy machine.
+func retrySlowProbe[T any](ctx context.Context, process *registry.Process, request func() (T, error)) (T, error) {
+	const maxAttemptCount = 3
+	for attemptCount := 1; ; attemptCount++ {
+		result, err := request()
+		if err == nil || attemptCount == maxAttemptCount || CheckListening(ctx, process) != nil {
+			return result, err
+		}
+	}
+}
