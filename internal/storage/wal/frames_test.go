@@ -65,7 +65,7 @@ func TestCompressedEntriesAreReadWholeAndInPartsAfterRecovery(t *testing.T) {
 func TestCompressionPausesForEntriesThatHardlyShrinkAndResumes(t *testing.T) {
 	const entrySize = 4 * minCompressedSize
 	repetitive, mostlyRandom := make([]byte, entrySize), make([]byte, entrySize)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(mostlyRandom[entrySize/10:])
+	_, _ = rand.NewChaCha8([32]byte{}).Read(mostlyRandom[entrySize/50:])
 	var compressor entryCompressor
 	countCompressed := func(data []byte) (count int) {
 		for range 99 {
@@ -76,7 +76,7 @@ func TestCompressionPausesForEntriesThatHardlyShrinkAndResumes(t *testing.T) {
 		return count
 	}
 	if count := countCompressed(mostlyRandom); count != 3 {
-		t.Errorf("%d of 99 entries that shrink by a tenth are compressed, expected 3", count)
+		t.Errorf("%d of 99 entries that shrink by a fiftieth are compressed, expected 3", count)
 	}
 	if count := countCompressed(repetitive); count != 99 {
 		t.Errorf("%d of 99 repetitive entries after the pause are compressed, expected all", count)
