@@ -23,7 +23,7 @@ Each row is against the commit before it, in percent of the replay's CPU, of whi
 | Change | Commit | Total | Part |
 |---|---|---|---|
 | Pad short SHA-256 inputs in place, and read the library's state (`internal/shorthash`). One inner node: 191 to 200 ns instead of 252 to 257 | af1c4714 | −1.3; −0.4; −0.8 | |
-| Compress the log, and each kind of queue, only while that saves a fifth | 65a09a91 | −2.1; −1.8; −2.0 | Storage −16; −18; −23 |
+| Compress the log, and each kind of queue, only while that saves a fifth. [Reverted in part](#disk-bytes) | 65a09a91 | −2.1; −1.8; −2.0 | Storage −16; −18; −23 |
 | A set that is one run of sequences has no bitmap | c767a181 | −1.9; −1.4 | `Apply` −5.1; −4.4 |
 | Streams in an array; the results of sends in reused memory; no look-up of shares far from a limit, or of link rates if no link has one | 90179351 | −1.9; −2.5 | `Apply` −5.0; −4.6 |
 | Recent names are shared strings; 64 sends per allocation; link keys in place. 30 objects per message instead of 42 | 3f7fb7d5 | +0.1; −0.7; −1.3; −1.9; −0.9 | |
@@ -40,8 +40,8 @@ All eight on top of 9a6fbb7e, and 9a6fbb7e itself, then ran side by side on a bu
 | CPU of all processes under load, µs per message | 356; 389; 367 | 330; 360; 340 |
 | Disk, bytes per message | 4,641; 4,697; 4,660 | 4,938; 4,972; 4,962 |
 
-So the gain is 7.3 to 7.6%, **about a quarter of the distance to the goal**, and it costs 6% more disk bytes. Those are the repeated certificates and ancestry that S2 found between random payloads, at 1.3 ns per byte of the log.
-Payloads that compress are still compressed. The reference network was not run with these changes alone.
+So the gain was 7.3 to 7.6%, **about a quarter of the distance to the goal**, and it cost 6% more disk bytes. Those are the repeated certificates and ancestry that S2 found between random payloads, at 1.3 ns per byte of the log.
+The log is compressed again, which gives back about 2 of those points. The reference network was not run with these changes alone.
 
 Four earlier pairs gave 8.4 to 9.9%. There the new binary was the linker's output and the old one a copy, and the former had 6 MB more of its file resident in each process. Copy both binaries before comparing them.
 
@@ -65,19 +65,45 @@ I expected the last one to gain from warm packets. Applying eight blocks togethe
 | Recycled frames | 0.5% with their page faults | An entry's frame is shared by Raft's log, the pipeline, the window of deltas and the decoded packets. The zeroing also loads the lines that the read then fills |
 | A batch's descriptor over its payloads' hashes instead of their bytes | 1.3%, and about 6% at 1 KiB [calculated] | Admission and the agents would have to decode each body, which takes most of the gain at the reference sizes |
 
-## Disk bytes at 1 KiB
+## Disk bytes
 
-A mean payload of 1 KiB at 20,000/s saturated the shared disk. I expected copies of the payloads, and counted the bytes of each log append and chunk on 8 ledgers with 1,024-byte payloads, an 8 MB history and a 15 s window.
+At full size, the shared disk (350 to 600 MB/s) limited the network before the CPU did: 11.6 KB per message on the reference flows, and 39 KB with a mean payload of 1 KiB under overload.
+I counted the bytes of each log append and chunk on small networks, with an 8 MB history and a 15 s window. Each row is one run, in bytes per message.
 
-| Bytes per message | Process total | Log | Copies of unsettled messages | Copies of batches | Events, outcomes and digests | Deltas |
-|---|---|---|---|---|---|---|
-| All flows, 3,000/s for 70 s | 15,682 | 14,329 | 0 | 0 | 830 | 178 |
-| One source with 6 s of finality, 4,000/s for 50 s | 15,620 | 11,496 | 2,274 | 326 | 739 | 350 |
+| Load | Processes' total | Log | Copies of unsettled messages | Copies of batches | Events and digests |
+|---|---|---|---|---|---|
+| 14 ledgers, the reference sizes, 5,000/s | 5,371 | 3,787, compressed from 4,107 | 0 | 0 | 761 |
+| 8 ledgers, 1 KiB, 3,000/s | 15,682 | 14,329 | 0 | 0 | 806 |
+| 14 ledgers, `large-payloads`, 4,000/s | 24,557 | 20,717 | 1,431 | 0 | 963 |
 
-**A replica writes a payload once, into its log.** The exception is a source whose unsettled messages exceed the 16 MiB that stay in memory as deltas. It wrote about half of them again.
-In the generated workloads only the two busiest sources are that large, which I calculate at 4% of the bytes. The reference network's 20 visits need about 500 MB/s for the log alone at that load. On one disk, the remedy is to refuse what it cannot write.
+The log is most of it, and has each payload once. The flows of `large-payloads` visit 21 to 24 replicas of the reference network, depending on the seed. At about 1.2 KB per visit, **the log alone needs
+500 to 580 MB/s at 20,000 messages/s**. No change below alters that.
 
-| Option for those 4% | Objection |
-|---|---|
-| Deltas without the records in memory | Each settlement then reads the payload from the log, so the disk moves the same bytes |
-| 64 MiB in memory | Up to 96 MiB more for a replica that is at 405 of its 512 MiB behind large messages ([commit-memory.md](commit-memory.md)) |
+### Copies
+
+My first conclusion was that copies are 4% and not worth the memory. But they come from the busiest source and from backlogs, so they grow when the disk is late already. One source with 6 s of finality
+sent 3,500 messages/s of 1 KiB to 13 destinations for 36 s:
+
+| | Processes' total | Copies of unsettled messages | Copies of batches | Largest RSS, MiB |
+|---|---|---|---|---|
+| Before | 20,359 | 3,188 | 732 | 230 |
+| The queues that are not cold count their deltas together against the log that they pin | 19,628 | 3,234 | 0 | 243 |
+| Also 64 MiB of short-lived records in memory instead of 16; a long-lived queue keeps the old bound | 16,830 | 409 | 0 | 240 |
+
+Each queue was allowed a log of twice its own deltas. A ledger has dozens of queues that pin the same entries, so each one exceeded that, and its deltas were read and written again as copies.
+
+I expected the memory to double in the RSS, and it did not show. Behind 192 MiB of large messages, the replicas had 260 to 325 MiB in three runs ([commit-memory.md](commit-memory.md)).
+Deltas without the records in memory were not built: a resend would read the uncached log on the event loop. Neither change was measured at full size or under overload.
+
+### Compression
+
+The threshold of a fifth saved 2% of the CPU and cost 6% of the disk bytes, so it is now 1/32. The reference sizes are compressed again. With 1 KiB of random payload S2 saves 0.1 to 0.3%, and only samples are compressed.
+
+Could another compressor find more? These are the entries of one replica per ledger under `through-hubs` on 14 ledgers, 134 MB, timed on a busy machine:
+
+| | S2 | S2 in 2 MiB frames | S2 "better" | Matches at content-defined anchors, one per 64 or 16 bytes | zstd, best |
+|---|---|---|---|---|---|
+| Saves, % | 9.9 | 10.1 | 10.7 | 8.1; 8.6 | 12.7 |
+| ns per byte | 2.5 | 1.7 | 6.2 | 1.6; 4.0 | 233 |
+
+S2 has three quarters of what there is. The anchors' code is `experiments/replica-cpu/compression`.

@@ -27,6 +27,8 @@ type Commit struct {
 	groupSizes map[string]int64
 	// deltaQueueFirsts has the first indices of the queues in Store.deltaRanges.
 	deltaQueueFirsts map[string]uint64
+	// sharedDeltaBytes is the size of the retained records in the ranges of the queues that are not cold.
+	sharedDeltaBytes uint64
 	// previousEntryIndex is the last log entry of the previous commit.
 	previousEntryIndex uint64
 
@@ -50,8 +52,11 @@ func (s *Store) BeginCommit() *Commit {
 		c.changes[position] = queue.freeze()
 	}
 	c.groupSizes, c.deltaQueueFirsts = s.sumGroupSizes(), map[string]uint64{}
-	for name := range s.deltaRanges {
-		c.deltaQueueFirsts[name] = s.getQueue(name).first
+	for name, deltas := range s.deltaRanges {
+		queue := s.getQueue(name)
+		if c.deltaQueueFirsts[name] = queue.first; !queue.isCold {
+			c.sharedDeltaBytes += deltas.nextByte - min(deltas.nextByte, max(deltas.firstByte, queue.firstByte))
+		}
 	}
 	c.previousEntryIndex, s.frozenEntryIndex = s.frozenEntryIndex, s.entryIndex
 	s.uncommittedFirstEntry = cmp.Or(s.window.GetFirstIndex(), math.MaxUint64)

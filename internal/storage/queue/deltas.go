@@ -15,7 +15,8 @@ import (
 // anyway. A queue may keep older ones within the bounds below; beyond them, a commit replaces its oldest
 // deltas with their records.
 const (
-	// The older entries may take maxPinFactor times the records in the queue's deltaRange, plus one data file.
+	// The older entries may take maxPinFactor times the records in the queue's deltaRange, plus one data file. Queues
+	// that are not cold count their records together: a late ledger has a backlog in many, and they pin the same entries.
 	maxPinFactor = 2
 	// maxPinnedBytes and maxPinnedCount bound the log that a restart reads, and the memory of its index.
 	maxPinnedBytes, maxPinnedCount = 512 << 20, 1 << 17
@@ -53,6 +54,8 @@ type deltaRange struct {
 	first, next uint64
 	// nextByte is the total length of all records that the queue ever had before next.
 	nextByte uint64
+	// firstByte is at most that before first. It is not stored.
+	firstByte uint64
 	// firstEntry is at most that of any of the chunks.
 	firstEntry uint64
 }
@@ -63,7 +66,7 @@ type deltaRanges map[string]deltaRange
 func (r deltaRanges) addChunk(queueName string, c *chunk) {
 	current, isFound := r[queueName]
 	if !isFound {
-		current = deltaRange{first: c.first, firstEntry: c.firstEntry}
+		current = deltaRange{first: c.first, firstByte: c.precedingBytes, firstEntry: c.firstEntry}
 	}
 	current.next, current.nextByte = c.getNext(), c.precedingBytes+uint64(c.ends.getTotal())
 	r[queueName] = current
@@ -108,8 +111,12 @@ func (c *Commit) advanceDeltaRanges(maxBytes int64) error {
 				return err
 			}
 			if found.isDelta() {
-				current.firstEntry = found.firstEntry
-				if maxBytes <= 0 || c.canPin(found.firstEntry, current.nextByte-found.precedingBytes) {
+				current.firstEntry, current.firstByte = found.firstEntry, found.precedingBytes
+				recordBytes := current.nextByte - found.precedingBytes
+				if !isCold(name) {
+					recordBytes = max(recordBytes, c.sharedDeltaBytes)
+				}
+				if maxBytes <= 0 || c.canPin(found.firstEntry, recordBytes) {
 					break
 				}
 				if err := c.replaceDeltas(name, found, current.first); err != nil {

@@ -50,7 +50,11 @@ func (q *fileQueue) makeResident(c *chunk) {
 	for _, found := range c.copies {
 		copiedSize += int(found.Size)
 	}
-	if copiedSize <= len(c.data)/2 || s.residentBytes+c.getMemorySize() > s.maxResidentBytes {
+	maxBytes := s.maxResidentBytes
+	if q.lifetime.isLong { // An inbox without a consumer would take all of the memory, and keep it.
+		maxBytes /= 4
+	}
+	if copiedSize <= len(c.data)/2 || s.residentBytes+c.getMemorySize() > maxBytes {
 		c.copies = nil
 		return
 	}

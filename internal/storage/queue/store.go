@@ -17,6 +17,9 @@ import (
 	"github.com/fallowmere/hopgate/internal/wire"
 )
 
+// residentLimit holds the unsettled messages of a source that sends 4 MB/s with a round trip of 16 s.
+const residentLimit = 64 << 20
+
 // Options configures a Store.
 type Options struct {
 	FS vfs.FS
@@ -73,7 +76,7 @@ func NewStore(db *keyvalue.Database, options Options) *Store {
 		queues: map[string]*fileQueue{}, reader: chunkReader{db: db, files: files},
 		samplers:    map[string]*diskfile.CompressionSampler{},
 		deltaRanges: deltaRanges{}, pins: pinSet{durable: pin{firstEntry: math.MaxUint64}},
-		window: delta.Window{MaxBytes: options.CacheBytes / 4}, maxResidentBytes: 2 * options.CacheBytes,
+		window: delta.Window{MaxBytes: options.CacheBytes / 4}, maxResidentBytes: min(8*options.CacheBytes, residentLimit),
 		dataCache: chunkCache{capacity: options.CacheBytes}, indexCache: chunkCache{capacity: options.CacheBytes},
 		table: &dataFileTable{
 			files: files, maxFileBytes: options.FileBytes, output: diskfile.NewAppender(dataBufferSize),

@@ -62,23 +62,15 @@ func TestCompressedEntriesAreReadWholeAndInPartsAfterRecovery(t *testing.T) {
 	}
 }
 
-func TestCompressionPausesForEntriesThatHardlyShrinkAndResumes(t *testing.T) {
-	const entrySize = 4 * minCompressedSize
-	repetitive, mostlyRandom := make([]byte, entrySize), make([]byte, entrySize)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(mostlyRandom[entrySize/50:])
+func TestCompressionPausesAfterAnEntryThatDoesNotShrink(t *testing.T) {
+	const entrySize, pauseCount = 4 * minCompressedSize, 32
+	repetitive, random := make([]byte, entrySize), make([]byte, entrySize)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(random)
 	var compressor entryCompressor
-	countCompressed := func(data []byte) (count int) {
-		for range 99 {
-			if len(compressor.compressEntry(data)) < len(data) {
-				count++
-			}
+	compressor.compressEntry(random)
+	for index := range 3 * pauseCount {
+		if isCompressed := len(compressor.compressEntry(repetitive)) < entrySize; isCompressed != (index >= pauseCount) {
+			t.Fatalf("repetitive entry %d is compressed: %t, expected from entry %d on", index, isCompressed, pauseCount)
 		}
-		return count
-	}
-	if count := countCompressed(mostlyRandom); count != 3 {
-		t.Errorf("%d of 99 entries that shrink by a fiftieth are compressed, expected 3", count)
-	}
-	if count := countCompressed(repetitive); count != 99 {
-		t.Errorf("%d of 99 repetitive entries after the pause are compressed, expected all", count)
 	}
 }
