@@ -19,7 +19,7 @@ What an unverified delivery can reach, and what contains it:
 - **The witness** learns its checkpoint only after the check. An answer must cover what is committed, and it still does.
 - **The link's cursor** in the leader's view. Before it refuses any batch as a repeat, the leader finishes all checks, so a forgery cannot displace the genuine batch. A relayer that has seen the cursor
   advance and fall again resends, as after a change of leader. Genuine batches behind a forgery stay in the entry, and `Apply` refuses them as gaps.
-- **The link's budgets** are refunded. The meters of congestion are not.
+- **The link's budgets** are refunded. The budget for small batches and the meters of congestion are not: see [the review](verification-review.md).
 - An agent gets one chance per term. After an invalid signature, its submissions are verified at once. Clients' always are.
 
 The batch only fills the signature cache. Each admission then finishes on the event loop with the ordinary check, so no result depends on the offloaded job.

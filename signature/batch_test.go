@@ -16,6 +16,8 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
+var groupOrder, _ = new(big.Int).SetString("1000000000000000000000000000000014def9dea2f79cd65812631a5cf5d3ed", 16)
+
 // knownPoint is the encoding of [logarithm]B plus a point of small order.
 type knownPoint struct {
 	encoded   [32]byte
@@ -81,7 +83,6 @@ func passesBatchEquation(checks ...Check) bool {
 
 // The test calls the equation itself, because the fallback to single checks hides a wrong refusal.
 func TestBatchEquationAgreesWithSingleVerificationOnEdgePoints(t *testing.T) {
-	groupOrder, _ := new(big.Int).SetString("1000000000000000000000000000000014def9dea2f79cd65812631a5cf5d3ed", 16)
 	points, honest, verifier := listEdgePoints(rand.NewChaCha8([32]byte{})), createCheck(1), NewVerifier(0)
 	if len(points) != 14+16 {
 		t.Fatalf("%d edge points, expected the 14 small-order encodings of ZIP-215 and 16 others", len(points))

@@ -20,7 +20,6 @@ func useKeyOften(verifier *Verifier, key ir.PublicKey, useCount int) (hasTable b
 }
 
 func TestResultsWithTablesAgreeWithSingleVerificationOnEdgePoints(t *testing.T) {
-	groupOrder, _ := new(big.Int).SetString("1000000000000000000000000000000014def9dea2f79cd65812631a5cf5d3ed", 16)
 	points, verifier := listEdgePoints(rand.NewChaCha8([32]byte{})), NewVerifier(0)
 	for _, key := range points {
 		if !useKeyOften(verifier, key.encoded, maxTableUseCount) {

@@ -8,6 +8,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/forge"
 	"github.com/fallowmere/hopgate/internal/forge/forgetest"
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/verifier"
 )
 
 // deliverEach puts each of packets on its next link, in a checkpoint of its own.
@@ -204,5 +205,68 @@ func TestHopWithACoverPathIsNoDonor(t *testing.T) {
 	group.Verify()
 	if anchor.Err != nil || forwarded.Err != nil || !l.hasValidLastHop(direct.Packets[0]) {
 		t.Errorf("the errors are %v and %v, or the forwarded evidence is invalid", anchor.Err, forwarded.Err)
+	}
+}
+
+// editLastHop returns packet after edit, or nil if it no longer decodes.
+func (l *linkedLine) editLastHop(packet *ir.Packet, edit hopEdit) *ir.Packet {
+	bundle := ir.NewRawBundle([]*ir.Packet{packet})
+	hop := &bundle.Hops[len(bundle.Hops)-1]
+	hop.Evidence = slices.Clone(hop.Evidence) // A donor shares it.
+	edit.apply(&bundle, hop)
+	packets, err := ir.DecodeBundle(l.Registry.Network(), bundle.Encode())
+	if err != nil {
+		return nil
+	}
+	return packets[0]
+}
+
+// This is TestGroupAgreesWithAFullCheckAtEveryHop for hops that have the true cover paths of honest forwarders.
+func TestGroupAgreesWithAFullCheckOnHopsWithCoverPaths(t *testing.T) {
+	random, rescuedCount, refusedCount := rand.New(rand.NewPCG(7, 8)), 0, 0
+	for round := range 60 {
+		l, hopCount := newLinkedLine(t), 2+round%3
+		packets, editIndex := l.createPackets(12, hopCount), random.IntN(hopCount-1)
+		edits := make([]hopEdit, len(packets))
+		for hopIndex := range hopCount - 1 {
+			packets = l.receiveInGroup(l.deliverEach(packets))
+			for index := 0; index < len(packets) && hopIndex == editIndex; index++ {
+				edit := hopEdits[max(random.IntN(2*len(hopEdits))-len(hopEdits), random.IntN(2))]
+				if edited := l.editLastHop(packets[index], edit); edited != nil {
+					packets[index], edits[index] = edited, edit
+				} else {
+					edits[index] = hopEdits[0]
+				}
+			}
+		}
+		group := newChecker(l.Registry).NewGroup()
+		var batches []*verifier.Batch
+		var codesAlone []ir.Code
+		for index, delivery := range l.deliverEach(packets) {
+			now := delivery.Checkpoint.Time.Add(l.Registry.GetProfile(delivery.Link).Link.ChallengeWindow)
+			arrival, err := delivery.Open(l.Registry.Network(), now)
+			l.Check(err)
+			packets[index] = arrival.Packets[0]
+			codesAlone, batches = append(codesAlone, l.checkAlone(packets[index])), append(batches, group.NewBatch(now))
+			batches[index].AddPacket(packets[index])
+		}
+		group.Verify()
+		for index, packet := range packets {
+			code, edit := getChainCode(batches[index], packet), edits[index]
+			mayDiffer := edit.isGenuine && codesAlone[index] == ir.CodeInvalidSignature
+			if proofCode := l.checkAlone(packet); code != proofCode || code != codesAlone[index] && !mayDiffer ||
+				code == "" && !edit.isGenuine {
+				t.Fatalf("round %d, packet %d, edit %q at hop %d of %d: the code is %q in the group, %q alone and %q in a proof",
+					round, index, edit.name, editIndex+1, hopCount, code, codesAlone[index], proofCode)
+			}
+			if code == "" && mayDiffer {
+				rescuedCount++
+			} else if !edit.isGenuine {
+				refusedCount++
+			}
+		}
+	}
+	if rescuedCount == 0 || refusedCount == 0 {
+		t.Errorf("%d corrupt hops were covered and %d forged ones refused, expected some of each", rescuedCount, refusedCount)
 	}
 }

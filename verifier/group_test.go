@@ -239,7 +239,9 @@ func TestProofSkipsACoverWhoseAnchorCannotFollowTheHop(t *testing.T) {
 }
 
 // checkNextToGenuine returns the code of the first packet of forged, in a group that also has genuine.
-func checkNextToGenuine(n *forgetest.Network, forged, genuine *ir.Delivery) ir.Code {
+// It requires that the group passes the own hop of forged only with valid evidence or with the genuine checkpoint.
+func checkNextToGenuine(t *testing.T, n *forgetest.Network, forged, genuine *ir.Delivery) ir.Code {
+	t.Helper()
 	group := newChecker(n.Registry).NewGroup()
 	now := genuine.Checkpoint.Time.Add(forgetest.Window + ir.Second)
 	batch := group.NewBatch(now)
@@ -248,13 +250,16 @@ func checkNextToGenuine(n *forgetest.Network, forged, genuine *ir.Delivery) ir.C
 		return ir.CodeMalformed
 	}
 	own := batch.AddEvidence(forged.Link, arrival.Hop.Checkpoint, forged.Evidence) // as admission does
-	batch.AddHop(arrival.Hop)
+	forwarded := batch.AddForwardedHop(arrival.Hop)
 	anchors, err := genuine.Open(n.Registry.Network(), now)
 	n.Check(err)
 	for _, packet := range slices.Concat(arrival.Packets, anchors.Packets) {
 		batch.AddPacket(packet)
 	}
 	group.Verify()
+	if own.Err != nil && forwarded.Err == nil && arrival.Hop.Checkpoint != anchors.Hop.Checkpoint {
+		t.Errorf("the group passes the forged checkpoint %+v, whose evidence has the error %v", arrival.Hop.Checkpoint, own.Err)
+	}
 	refusal := cmp.Or(own.Err, arrival.BodyErr)
 	if refusal == nil {
 		_, refusal = batch.CheckChain(arrival.Packets[0], n.Registry.GetProfile(genuine.Link).To.ID)
@@ -280,7 +285,7 @@ func TestGenuineHopsCoverNoForgery(t *testing.T) {
 			if attack.IsReplay || attack.IsCoverable {
 				expected = ""
 			}
-			if code := checkNextToGenuine(n, forged, material.Genuine); code != expected {
+			if code := checkNextToGenuine(t, n, forged, material.Genuine); code != expected {
 				t.Errorf("%s over %d hops has the code %q, expected %q", attack.Name, hopCount, code, expected)
 			}
 		}
