@@ -92,6 +92,8 @@ sent 3,500 messages/s of 1 KiB to 13 destinations for 36 s:
 
 Each queue was allowed a log of twice its own deltas. A ledger has dozens of queues that pin the same entries, so each one exceeded that, and its deltas were read and written again as copies.
 
+With both, the `large-payloads` row above had 23,855 bytes, of which 918 were copies of unsettled messages. Probably those are on paths whose round trip exceeds 45 s, which are copied by design; I did not check.
+
 I expected the memory to double in the RSS, and it did not show. Behind 192 MiB of large messages, the replicas had 260 to 325 MiB in three runs ([commit-memory.md](commit-memory.md)).
 Deltas without the records in memory were not built: a resend would read the uncached log on the event loop. Neither change was measured at full size or under overload.
 
