@@ -70,5 +70,8 @@ Single runs on generated topologies, on a shared machine with a load average of 
 | `overload-disk`; 8 ledgers at 8 MB/s each, 36,000/s offered, three runs | 484c1ba0 with three successive changes | 73 to 77% in the first two and 70% in the last, p99 15, 36 and 23 s, 0.2 to 1.9% retries. The second had not recovered after 20 s |
 | The same at 3 MB/s, 18,000/s offered | 484c1ba0 | 10% retries, the slowest 1% at 50 s, and not recovered after 25 s |
 
-The disk runs miss their targets by far. A throttled disk stops the hub leader's event loop for 2 to 10 s at a time, so hints are rare, the first limit comes 5 to 13 s after the load, and short stops look like outages.
-Only a stop of 5 s now counts as one. The stalls themselves, probably writes of the state on that loop, are the next thing to remove.
+In those disk runs the hub leader's event loop stopped for 2 to 10 s at a time, so hints were rare and short stops looked like outages. Only a stop of 5 s now counts as one. Stack dumps showed the cause:
+an entry left the log's tail in memory once it was written, and Raft read it again at its commit, behind the mutex that an append holds. With the tail kept until delivery, the same scenario had no such stall, 0.02% retries
+and a p99 of about 8 s; with half of that fix, 87% of the best throughput and 8.5 s. The p99 still misses 3 s: commits come in bursts of seconds, the first limit comes about 7 s after the load, and slow links cause detours of 5 s.
+
+`storm` on 8 ledgers, with 8,000 messages/s and 16,000 packets/s, had no duplicate forward and a p99 of 131 ms.

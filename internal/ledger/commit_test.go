@@ -38,3 +38,21 @@ func TestFollowerDropsAppliedEntriesFromMemory(t *testing.T) {
 		}
 	}
 }
+
+func TestEntriesThatCommitLateAreNotReadFromTheDisk(t *testing.T) {
+	const transactionSize = 256 << 10
+	g := newTestGroup(t, 1, 4, nil)
+	g.checkConvergence()
+	leader, readBytes := g.waitForLeader(), 0
+	leader.log.disk = countingLog{leader.log.disk, &readBytes}
+	for _, follower := range g.getOthers(leader) {
+		g.world.SetLinkDelay(follower.name, leader.name, 300*time.Millisecond)
+	}
+	for index := range maxTailBytes/transactionSize + 8 {
+		g.submit(leader, fmt.Sprint(index, strings.Repeat("x", transactionSize)))
+	}
+	g.checkConvergence()
+	if readBytes > 0 || leader.counters.OverloadRefusals > 0 {
+		t.Errorf("the leader read %d bytes of its log and refused %d transactions, expected 0", readBytes, leader.counters.OverloadRefusals)
+	}
+}

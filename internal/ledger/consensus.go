@@ -347,7 +347,8 @@ func (r *Replica) startLogWrite() {
 		r.election.probe.handleWriteEnd(r)
 		c.writtenIndex = r.getLastIssuedIndex()
 		r.election.stalledTickCount = 0
-		if log.trimTail(c.writtenIndex, maxTailBytes); r.leader != r.self {
+		log.trimTail(c.writtenIndex, maxUndeliveredTailBytes)
+		if log.trimTail(min(c.writtenIndex, r.getDeliveredIndex()), maxTailBytes); r.leader != r.self {
 			log.trimTail(min(c.writtenIndex, r.applied.index), maxFollowerTailBytes)
 		}
 		r.deliverResponses(write.responses)

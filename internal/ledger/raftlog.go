@@ -17,6 +17,9 @@ import (
 const (
 	maxTailCount = 64
 	maxTailBytes = 8 << 20
+	// Raft reads an entry again when it commits. From the disk, that would block the actor for a whole append, which takes
+	// seconds on a saturated disk. This bound is above what a leader leaves uncommitted.
+	maxUndeliveredTailBytes = 48 << 20
 	// A follower needs applied entries only if it becomes the leader, so it keeps them only in a tail of this size.
 	maxFollowerTailBytes = 1 << 20
 )
