@@ -72,6 +72,6 @@ Single runs on generated topologies, on a shared machine with a load average of 
 
 In those disk runs the hub leader's event loop stopped for 2 to 10 s at a time, so hints were rare and short stops looked like outages. Only a stop of 5 s now counts as one. Stack dumps showed the cause:
 an entry left the log's tail in memory once it was written, and Raft read it again at its commit, behind the mutex that an append holds. With the tail kept until delivery, the same scenario had no such stall, 0.02% retries
-and a p99 of about 8 s; with half of that fix, 87% of the best throughput and 8.5 s. The p99 still misses 3 s: commits come in bursts of seconds, the first limit comes about 7 s after the load, and slow links cause detours of 5 s.
+and a p99 of 8.1 s at 22,400/s, which is 77% of its best 10 s. With half of that fix it had 8.5 s at 21,300/s, or 87%. The p99 still misses 3 s: commits come in bursts of seconds, the first limit comes about 7 s after the load, and slow links cause detours of 5 s.
 
 `storm` on 8 ledgers, with 8,000 messages/s and 16,000 packets/s, had no duplicate forward and a p99 of 131 ms.

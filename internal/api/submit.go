@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -25,8 +26,8 @@ const (
 	// submissionOverhead is the memory that a streamed transaction counts until its answer is sent. It
 	// covers a refusal or a short response.
 	submissionOverhead = 1 << 10
-	// maxSubmissionWait bounds a streamed transaction's wait for the actor. Its client could not see that queue otherwise,
-	// because answers take the finality delay.
+	// maxSubmissionWait bounds the wait for the actor of a streamed transaction with others behind it. Its client could not
+	// see that queue otherwise, because answers take the finality delay.
 	maxSubmissionWait = time.Second
 )
 
@@ -169,11 +170,13 @@ type answerQueue struct {
 	// unsent has one unit for each received transaction whose answer has not been sent.
 	unsent *semaphore.Weighted
 	// posted has the bytes of the transactions that wait for the actor.
-	posted  *semaphore.Weighted
-	caller  *caller
-	ready   chan struct{}
-	mutex   sync.Mutex
-	answers []submission
+	posted *semaphore.Weighted
+	// waitingCount is their number.
+	waitingCount atomic.Int64
+	caller       *caller
+	ready        chan struct{}
+	mutex        sync.Mutex
+	answers      []submission
 }
 
 func (q *answerQueue) push(answer submission) {
@@ -327,10 +330,11 @@ func (s *server) receiveTransaction(ctx context.Context, stream *submitStream, q
 	if refusal == nil {
 		refusal = s.checkResolutions(ctx, request.Transaction)
 	}
+	queue.waitingCount.Add(1)
 	s.scheduler.enqueue(&c.writes, func() {
 		defer queue.posted.Release(size)
 		defer c.memory.release(bodyBytes)
-		if refusal == nil && time.Since(receivedAt) > maxSubmissionWait {
+		if hasBacklog := queue.waitingCount.Add(-1) > 0; hasBacklog && refusal == nil && time.Since(receivedAt) > maxSubmissionWait {
 			refusal = errLateSubmission
 		}
 		if refusal != nil {

@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -181,4 +182,42 @@ func TestSubmitStreamReportsTheTicksOfTheLeader(t *testing.T) {
 		t.Errorf("the answer has the ticks %s and %s, expected %s and %s",
 			answer.tick.wait, answer.tick.interval, testTickWait, testTickInterval)
 	}
+}
+
+func TestStreamedTransactionsThatQueueForTheActorAreRefused(t *testing.T) {
+	var envelopes []byte
+	for _, message := range []string{`{"tag":"1"}`, `{"tag":"2"}`, `{"tag":"3"}`} {
+		envelopes = append(binary.BigEndian.AppendUint32(append(envelopes, 0), uint32(len(message))), message...)
+	}
+	replica, idle := newAdmittingReplica(t), &idleBody{closed: make(chan struct{})}
+	var blockActor sync.Once
+	replica.onSubmit = func(done func([]byte, *ir.Error)) {
+		blockActor.Do(func() {
+			for !idle.isReading.Load() { // All three are queued then.
+				time.Sleep(time.Millisecond)
+			}
+			time.Sleep(maxSubmissionWait + time.Millisecond)
+			idle.Close()
+		})
+		done(nil, nil)
+	}
+	s := newServer(Config{Ledger: 1, Replica: replica, Post: runCallback})
+	request := httptest.NewRequestWithContext(addCaller(t.Context(), s, keys.Identity{Kind: keys.KindProcess}, idle), http.MethodPost,
+		hopgatev1connect.LedgerServiceSubmitStreamProcedure, io.MultiReader(bytes.NewReader(envelopes), endingBody{idle}))
+	request.ProtoMajor = 2
+	request.Header.Set("Content-Type", "application/connect+json")
+	_, handler := hopgatev1connect.NewLedgerServiceHandler(s)
+	response := httptest.NewRecorder()
+	handler.ServeHTTP(response, request)
+	if body := response.Body.String(); !strings.Contains(body, errLateSubmission.Detail) {
+		t.Errorf("the stream has the answers %q, expected %q", body, errLateSubmission.Detail)
+	}
+}
+
+// endingBody ends without an error once its idleBody is closed.
+type endingBody struct{ *idleBody }
+
+func (b endingBody) Read(buffer []byte) (int, error) {
+	_, _ = b.idleBody.Read(buffer)
+	return 0, io.EOF
 }
