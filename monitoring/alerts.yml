@@ -187,3 +187,10 @@ groups:
         annotations:
           summary: "Ledger {{ $labels.ledger }} has pruned records that the archive lacks."
           runbook_url: https://github.com/fallowmere/hopgate/blob/main/docs/archive.md#pruning
+      - alert: HopgateBackupOld
+        expr: min by (ledger) (hopgate_backup_age_seconds) > 2 * 86400
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The last backup of {{ $labels.ledger }} is more than 2 days old."
+          runbook_url: https://github.com/fallowmere/hopgate/blob/main/docs/operations.md#back-up

@@ -39,7 +39,8 @@ var procedures = map[string]procedure{
 	stage.Path:        {role: registry.ClientMonitor},
 	netdir.StatusPath: {role: registry.ClientMonitor},
 	ProfilePath:       {role: registry.ClientAdministrator}, // A profile can stop every goroutine.
-	netdir.ClockPath:  {role: registry.ClientWriter},        // Its handler refuses all but netdir.OperatorTool.
+	netdir.BackupPath: {role: registry.ClientAdministrator},
+	netdir.ClockPath:  {role: registry.ClientWriter}, // Its handler refuses all but netdir.OperatorTool.
 
 	netdir.SkipWitnessPath:   {role: registry.ClientWriter}, // So do these.
 	netdir.FirstStartPath:    {role: registry.ClientWriter},

@@ -40,6 +40,17 @@ func replaceFile(path string, contents []byte, mode fs.FileMode) error {
 	return syncDirectory(directory)
 }
 
+// Commit syncs temporary and durably renames it to path, which is in the same directory.
+func Commit(temporary *os.File, path string) error {
+	if err := temporary.Sync(); err != nil {
+		return err
+	}
+	if err := os.Rename(temporary.Name(), path); err != nil {
+		return err
+	}
+	return syncDirectory(filepath.Dir(path))
+}
+
 // CreateDirectory creates path and its missing parents, accessible only to the owner, and syncs
 // each into its parent.
 func CreateDirectory(path string) error {

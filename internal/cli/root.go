@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fallowmere/hopgate/internal/cli/archivecmd"
+	"github.com/fallowmere/hopgate/internal/cli/backupcmd"
 	"github.com/fallowmere/hopgate/internal/cli/benchcmd"
 	"github.com/fallowmere/hopgate/internal/cli/chaoscmd"
 	"github.com/fallowmere/hopgate/internal/cli/command"
@@ -43,6 +44,7 @@ func newCommands(c *command.Context) []*cobra.Command {
 		benchcmd.NewCommands(c),
 		metricscmd.NewCommands(c),
 		archivecmd.NewCommands(c),
+		backupcmd.NewCommands(c),
 	)
 }
 

@@ -34,6 +34,8 @@ type Config struct {
 	GetStatistics        func() transport.Statistics
 	GetLoad              func() actor.Load
 	GetCertificateExpiry func() time.Time
+	// GetBackupTime returns the time of the ledger's last backup, or the zero value.
+	GetBackupTime func() time.Time
 }
 
 // NewHandler returns the handler of scrapes. It does not authorize them.
@@ -97,6 +99,9 @@ func (c collector) Collect(series chan<- prometheus.Metric) {
 	output.emitTransport(c.GetStatistics())
 	output.emitLoad(c.GetLoad())
 	output.emitCertificateExpiry(c.GetCertificateExpiry())
+	if takenAt := c.GetBackupTime(); !takenAt.IsZero() {
+		output.emitGauge("backup_age_seconds", "Time since the ledger's last backup that this replica knows of.", time.Since(takenAt).Seconds())
+	}
 	if taken.registry != nil {
 		output.emitGauge("registry_revision", "Registry revision in force.", float64(taken.registry.Revision()))
 	}

@@ -145,6 +145,7 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) api.Server 
 	metricsConfig := metrics.Config{
 		Ledger: id, Replica: replica, Overhead: &n.overhead, RunEvent: n.runEvent,
 		GetStatistics: n.runtime.GetStatistics, GetCertificateExpiry: n.credentials.GetExpiry, GetLoad: n.loadMeter.GetMeanLoad,
+		GetBackupTime: func() time.Time { return n.Directory.LoadBackupTime(n.Name) },
 	}
 	serveStatus := http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		var status ledger.Status
@@ -190,6 +191,8 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) api.Server 
 			"POST " + netdir.FirstStartPath:    n.newFirstStartHandler(replica),
 			"POST " + netdir.FinishRestorePath: n.newFinishRestoreHandler(replica),
 			"POST " + netdir.LossPath:          http.HandlerFunc(n.serveLossDeclaration),
+			"GET " + netdir.BackupPath:         n.newBackupHandler(id, replica),
+			"POST " + netdir.BackupPath:        refuseProcesses(http.HandlerFunc(n.serveBackupReport)),
 			api.ProfilePath:                    http.HandlerFunc(pprof.Index),
 			api.ProfilePath + "profile":        http.HandlerFunc(pprof.Profile),
 			api.ProfilePath + "trace":          http.HandlerFunc(pprof.Trace),

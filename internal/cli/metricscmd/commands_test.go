@@ -133,6 +133,7 @@ func TestRunningNetworkExportsEveryNamedMetric(t *testing.T) {
 		`hopgate_stage_seconds_count{stage="relay"}`: 2,
 	})
 
+	network.MustRun("backup", "--ledger", "A", "--output", t.TempDir()+"/A.backup")
 	network.MustRun("link", "pause", "A", "B")
 	network.MustRun(send...)
 	exported := s.waitForSums(map[string]float64{
