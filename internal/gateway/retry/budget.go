@@ -105,7 +105,15 @@ func estimateResendTime(message *backlog.Message, count uint64) ir.Duration {
 }
 
 // ApplyLoadReport replaces what the source knows of the network's load.
-func (s *Scheduler) ApplyLoadReport(report *ir.LoadReport) { s.state.Load = *report }
+func (s *Scheduler) ApplyLoadReport(report *ir.LoadReport) {
+	for _, id := range s.state.Load.LateLedgers {
+		if s.state.LateAt == nil {
+			s.state.LateAt = map[ir.LedgerID]ir.Time{}
+		}
+		s.state.LateAt[id] = s.block.Time
+	}
+	s.state.Load = *report
+}
 
 // GetLoadReport returns the last applied report, which the caller must not modify.
 func (s *Scheduler) GetLoadReport() *ir.LoadReport { return &s.state.Load }

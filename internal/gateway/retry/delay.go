@@ -50,6 +50,22 @@ func (s *Scheduler) addsLoad(alternate, current ir.Path) bool {
 	})
 }
 
+// getLastLateTime returns when a ledger that path has and resendPath lacks last said that it is late with its blocks, or 0.
+// Such a ledger is alive, however long it passes nothing.
+func (s *Scheduler) getLastLateTime(path, resendPath ir.Path) (lateAt ir.Time) {
+	getReceiver := func(id ir.LinkID) ir.LedgerID { return s.block.Registry.GetProfile(id).To.ID }
+	for _, id := range path.Links() {
+		switch ledger := getReceiver(id); {
+		case slices.ContainsFunc(resendPath.Links(), func(other ir.LinkID) bool { return getReceiver(other) == ledger }):
+		case s.state.Load.GetLedgerLoad(ledger) == ir.LoadQueued:
+			return s.block.Time
+		default:
+			lateAt = max(lateAt, s.state.LateAt[ledger])
+		}
+	}
+	return lateAt
+}
+
 // getDelayedWaitEnd returns when the oldest message of f is resent over the group's ResendRoute, although it may be only
 // delayed.
 func (s *Scheduler) getDelayedWaitEnd(stream *Stream, group *Group, f *flight) ir.Time {
@@ -61,6 +77,7 @@ func (s *Scheduler) getDelayedWaitEnd(stream *Stream, group *Group, f *flight) i
 	} else if record != nil {
 		silentSince = max(silentSince, record.AnsweredAt)
 	}
+	silentSince = max(silentSince, s.getLastLateTime(path, group.ResendRoute.Path))
 	silence := maxDelayedSilence
 	if record := stream.findPath(group.ResendRoute.Path); f.State == stateOverdue && s.hasRecentAnswer(record) {
 		silence = max(silence, 2*record.AnsweredAt.Sub(record.AnsweredThrough)) // The silent path may be as late as this one.

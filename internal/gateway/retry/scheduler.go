@@ -42,6 +42,8 @@ type State struct {
 	Budget resendBudget     `json:",omitzero"`
 	// Load is the last report of the network's load.
 	Load ir.LoadReport `json:",omitzero"`
+	// LateAt is when the reports before that one last had each ledger as late.
+	LateAt map[ir.LedgerID]ir.Time `json:",omitempty"`
 	// ResendAt is when the resends that wait need a block at the latest, or 0 if none waits.
 	ResendAt ir.Time `json:",omitempty"`
 	// FullOutboxes has the shares of outboxes that a resend waits for.

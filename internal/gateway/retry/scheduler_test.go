@@ -58,6 +58,14 @@ func TestStateOfAMessage(t *testing.T) {
 			f.reportQueues("hub")
 			f.runBlocks(maxDelayedSilence)
 		}, "overdue: hub"},
+		"after a long silence of a hub that is late": {func(f *fixture) {
+			f.ApplyLoadReport(&ir.LoadReport{LateLedgers: []ir.LedgerID{3}})
+			f.runBlocks(roundTrip + maxDelayedSilence)
+		}, "overdue: hub"},
+		"after a quarter of its timeout behind a hub that claims to be late": {func(f *fixture) {
+			f.ApplyLoadReport(&ir.LoadReport{LateLedgers: []ir.LedgerID{3}})
+			f.runBlocks(roundTrip + 30*ir.Second)
+		}, "sent: hub twin"},
 		"after a long silence, with queues on every path": {func(f *fixture) {
 			f.reportQueues("hub", "twin", "far")
 			f.runBlocks(roundTrip + maxDelayedSilence)
