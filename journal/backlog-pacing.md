@@ -28,9 +28,12 @@ other hub, overloaded that, and moved back. The logs of the 16 machines have 665
 | A message waits 15 s if its link has stopped before or answers late; paced resends without a load signal | 359,890 |
 | Also: any progress ends a stop, and a slow link needs 10 s for the next | 312,414 |
 | Also: load reports, late ends excuse a pause, and refusal at the source (`refusal-at-the-source.md`) | 1,044 |
+| Refusals that start later, so that a hub commits 10 s late | 47,504 |
+| Also: the 15 s count only while no hub of the path says that it is late | 1,587 |
 
-**The first two steps gained nothing here.** At four times the capacity the pauses exceed 15 s, and without a load report the other hub looks free. The last row does not separate the reports from the refusals.
-With it, the 16 machines made 18 retries and did not collapse. In virtual time the wait alone takes eight rounds of alternating stops down to the first two.
+**The first two steps gained nothing here.** At four times the capacity the pauses exceed 15 s, and without a load report the other hub looks free. The fourth row does not separate the reports from the refusals.
+A hub that lies about its lag now holds a message for 2 minutes, as one that answers just often enough already could.
+With the fourth row, the 16 machines made 18 retries and did not collapse. In virtual time the wait alone takes eight rounds of alternating stops down to the first two.
 
 A fault-free run had 87 retries after two reports of `slow`. By reading, those were probes, which cannot end such a report. A path that is only slow gets none now.
 
@@ -112,8 +115,10 @@ Single runs on a shared machine that was always busy, so every rate grew slowly.
 | `hub-lossy` | 9 ledgers, 2,000/s | 248 ms from 15 s on |
 | `hub-limited` | 14 ledgers, 6,000/s | 158 ms from 15 s on, with 19 retries |
 | `deadlines-long-outage` | 10 ledgers, 2,000/s, 70 s | No avoidable expiry, and 205 ms on other paths |
+| `deadlines-outage` | 10 ledgers, 2,000/s, 30 s | No avoidable expiry, and 166 ms on other paths |
+| `destination-outage` | 10 ledgers, 2,000/s, 2 minutes | No expiry. Missed: new messages 726 ms until 7 s after the outage. 47,207 drained in 22 s, against 6.5 s |
 | `transit-outage` | 10 ledgers, 2,000/s | Missed: new messages 682 ms, by detours of 0.6 s until 6 s after the outage. 13,745 drained in 17 s, against 3.3 s |
-| `link-outage` | The same, before the fix of the reverse link | Missed: 743 ms by detours, and 6.7 s against 2.2 s |
+| `link-outage` | 10 ledgers, 2,000/s, before the fix of the reverse link | Missed: 743 ms by detours, and 6.7 s against 2.2 s |
 
 The scenarios with deadlines counted each message behind an expired one on its channel as an avoidable expiry. They now judge the first.
 
