@@ -16,6 +16,9 @@ const (
 	pacedBatchDuration = 100 * time.Millisecond
 	// maxPacedQueueDuration is the time's worth of operations that a producer with RefuseWhenOverloaded accepts.
 	maxPacedQueueDuration = 2 * pacedBatchDuration
+	// A starved leader answers and refuses rarely. For overloadMemory after a refusal, such a producer therefore also accepts
+	// nothing while an answer is maxAnswerDelay late.
+	overloadMemory, maxAnswerDelay = time.Minute, time.Second
 	// Without another refusal the rate doubles in paceDoublingTime, grows ever faster, and ends after paceTimeout.
 	paceDoublingTime, paceTimeout = 1500 * time.Millisecond, 6 * time.Second
 )
@@ -93,5 +96,18 @@ func (p *Producer) checkOverload() *ir.Error {
 	if w.pace.refusal != nil && len(p.queue) >= w.pace.getOperationCount(maxPacedQueueDuration, time.Now()) {
 		return w.pace.refusal
 	}
+	if w.lastOverload != nil && time.Since(w.overloadAt) < overloadMemory && p.isOldestOverdue() {
+		return w.lastOverload
+	}
 	return nil
+}
+
+// isOldestOverdue reports whether the oldest unanswered operation has waited maxAnswerDelay beyond the finality delay.
+func (p *Producer) isOldestOverdue() bool {
+	oldest := p.queue
+	if len(p.window.transactions) > 0 {
+		oldest = p.window.transactions[0].operations
+	}
+	return len(oldest) > 0 &&
+		time.Since(oldest[0].acceptedAt) > p.client.Registry().GetLedger(p.ledger).FinalityDelay.Std()+maxAnswerDelay
 }

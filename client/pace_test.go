@@ -111,3 +111,17 @@ func TestProducerThatRefusesWhenOverloadedPassesOnTheTimeToRetry(t *testing.T) {
 		t.Errorf("Send returned %+v, expected overloaded with a RetryAfter of 300 ms", *refusal)
 	}
 }
+
+func TestProducerThatRefusesWhenOverloadedAcceptsNothingBehindALateAnswer(t *testing.T) {
+	var transmissionCount atomic.Int64
+	_, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(*ir.ClientTransaction) fault {
+		if transmissionCount.Add(1) == 1 { // The rate limits nothing.
+			return fault{refusal: ir.CodeOverloaded, retryAfterMs: 1, retryRate: 1_000_000}
+		}
+		return fault{omitsAnswer: true}
+	})
+	producer := newProducer(t, sdk, client.ProducerOptions{RefuseWhenOverloaded: true})
+	testnet.WaitUntil(t, "Send fails with overloaded", func() bool {
+		return ir.GetCode(producer.Send(t.Context(), client.Message{Destination: "B"}, func(ir.MessageID, error) {})) == ir.CodeOverloaded
+	})
+}

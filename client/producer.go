@@ -60,6 +60,8 @@ type operation struct {
 	message ordering.Message
 	// pendingGroup is the result of pendingSends.addSend in Producer.Send, or nil.
 	pendingGroup *sync.WaitGroup
+	// acceptedAt is set with RefuseWhenOverloaded.
+	acceptedAt time.Time
 	// result and err are the arguments of done once isFinal is set.
 	result  ir.OperationResult
 	err     error
@@ -202,10 +204,13 @@ func (p *Producer) enqueue(ctx context.Context, accepted *operation) error {
 	if p.acceptedCount == p.finishedCount {
 		p.window.overload = nil // No answer would end it.
 	}
-	if refusal := p.checkOverload(); refusal != nil && p.options.RefuseWhenOverloaded && !p.closed {
-		unsent := *refusal
-		unsent.Detail = "the message was not sent: " + refusal.Detail
-		return &unsent
+	if p.options.RefuseWhenOverloaded && !p.closed {
+		if refusal := p.checkOverload(); refusal != nil {
+			unsent := *refusal
+			unsent.Detail = "the message was not sent: " + refusal.Detail
+			return &unsent
+		}
+		accepted.acceptedAt = time.Now()
 	}
 	for !p.closed && len(p.queue) > 0 && p.queueBytes+accepted.size > p.options.BufferBytes {
 		if p.options.RefuseWhenFull {

@@ -75,3 +75,6 @@ an entry left the log's tail in memory once it was written, and Raft read it aga
 and a p99 of 8.1 s at 22,400/s, which is 77% of its best 10 s. With half of that fix it had 8.5 s at 21,300/s, or 87%. The p99 still misses 3 s: commits come in bursts of seconds, the first limit comes about 7 s after the load, and slow links cause detours of 5 s.
 
 `storm` on 8 ledgers, with 8,000 messages/s and 16,000 packets/s, had no duplicate forward and a p99 of 131 ms.
+
+Under `overload-cpu`, producers with `RefuseWhenOverloaded` still collected about 400,000 accepted messages, because a starved leader refuses as rarely as it answers. Such a producer now also refuses behind an answer that is 1 s late.
+That held them at about 150,000, in a run with a lower offered rate, so the two are not directly comparable.
