@@ -77,4 +77,4 @@ and a p99 of 8.1 s at 22,400/s, which is 77% of its best 10 s. With half of that
 `storm` on 8 ledgers, with 8,000 messages/s and 16,000 packets/s, had no duplicate forward and a p99 of 131 ms.
 
 Under `overload-cpu`, producers with `RefuseWhenOverloaded` still collected about 400,000 accepted messages, because a starved leader refuses as rarely as it answers. Such a producer now also refuses behind an answer that is 1 s late.
-That held them at about 150,000, in a run with a lower offered rate, so the two are not directly comparable.
+That held them at about 150,000, in a run with a lower offered rate, so the two are not directly comparable. Its p99 was 36 s, but other jobs shared its three cores, and it had up to 7 s before the overload.
