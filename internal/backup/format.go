@@ -4,6 +4,7 @@ package backup
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
@@ -118,8 +119,9 @@ type File struct {
 // ProgressFunc receives the number of bytes that are processed.
 type ProgressFunc func(byteCount int64)
 
-// countingWriter counts the bytes that it discards.
+// countingWriter counts the bytes that it discards, and fails once getError does.
 type countingWriter struct {
+	getError   func() error
 	byteCount  int64
 	onProgress ProgressFunc
 }
@@ -128,7 +130,7 @@ func (w *countingWriter) Write(data []byte) (int, error) {
 	if w.byteCount += int64(len(data)); w.byteCount%copyBufferSize < int64(len(data)) {
 		w.onProgress(w.byteCount)
 	}
-	return len(data), nil
+	return len(data), w.getError()
 }
 
 // streamSink consumes and verifies a snapshot stream.
@@ -154,8 +156,8 @@ func (t discardingTarget) RestoreQueue(string, uint64) statemachine.Queue { retu
 func (discardingTarget) Append([]byte) uint64                             { return 0 }
 
 // readContents reads a backup without its checksum, and passes the stream to the result of newSink.
-func readContents(input io.Reader, newSink func(*Header) streamSink, onProgress ProgressFunc) (*File, error) {
-	hash, counter := sha256.New(), &countingWriter{onProgress: onProgress}
+func readContents(ctx context.Context, input io.Reader, newSink func(*Header) streamSink, onProgress ProgressFunc) (*File, error) {
+	hash, counter := sha256.New(), &countingWriter{getError: ctx.Err, onProgress: onProgress}
 	input = io.TeeReader(input, io.MultiWriter(hash, counter))
 	header, err := readHeader(input)
 	if err != nil {
@@ -175,7 +177,7 @@ func readContents(input io.Reader, newSink func(*Header) streamSink, onProgress 
 }
 
 // readFile is readContents for the file at path, and also compares its checksum.
-func readFile(path string, newSink func(*Header) streamSink, onProgress ProgressFunc) (*File, error) {
+func readFile(ctx context.Context, path string, newSink func(*Header) streamSink, onProgress ProgressFunc) (*File, error) {
 	input, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -190,7 +192,7 @@ func readFile(path string, newSink func(*Header) streamSink, onProgress Progress
 	}
 	// Without the subtraction for a short file, its first bytes tell another kind of file from a truncated backup.
 	contents := io.LimitReader(input, max(info.Size()-sha256.Size, int64(prefixSize)))
-	file, err := readContents(contents, newSink, onProgress)
+	file, err := readContents(ctx, contents, newSink, onProgress)
 	if err != nil {
 		return nil, err
 	}
@@ -206,8 +208,11 @@ func readFile(path string, newSink func(*Header) streamSink, onProgress Progress
 }
 
 // Verify reads the whole backup at path. It needs neither a network nor its directory.
-func Verify(path string, onProgress ProgressFunc) (*File, error) {
-	file, err := readFile(path, newStreamChecker, onProgress)
+func Verify(ctx context.Context, path string, onProgress ProgressFunc) (*File, error) {
+	file, err := readFile(ctx, path, newStreamChecker, onProgress)
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
 	if err == nil && file.RulesVersion > registry.RulesVersion {
 		err = fmt.Errorf("it needs rules version %d, but this program implements version %d; use the release that wrote it",
 			file.RulesVersion, registry.RulesVersion)

@@ -17,7 +17,7 @@ const fixturePath = "testdata/version-1.backup"
 func ignoreProgress(int64) {}
 
 func TestVersion1Opens(t *testing.T) {
-	file, err := backup.Verify(fixturePath, ignoreProgress)
+	file, err := backup.Verify(t.Context(), fixturePath, ignoreProgress)
 	if err != nil || file.Ledger != "b" || file.Height != 3 || file.Size != 4164 {
 		t.Fatalf("the result is %+v and %v, expected block 3 of b in 4164 bytes", file, err)
 	}
@@ -35,7 +35,7 @@ func TestTruncatedAndChangedFilesAreRefused(t *testing.T) {
 		if err := os.WriteFile(path, contents, 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := backup.Verify(path, ignoreProgress); err == nil || !strings.Contains(err.Error(), expectedText) {
+		if _, err := backup.Verify(t.Context(), path, ignoreProgress); err == nil || !strings.Contains(err.Error(), expectedText) {
 			t.Fatalf("the error for %d bytes is %v, expected %q", len(contents), err, expectedText)
 		}
 		if err := os.Remove(path); err != nil {

@@ -176,7 +176,7 @@ func (r *Request) download(ctx context.Context, source string, output *os.File) 
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}
 	defer body.Close()
-	file, err := readContents(io.TeeReader(stallReader{body, timer}, output), newStreamChecker, r.OnProgress)
+	file, err := readContents(ctx, io.TeeReader(stallReader{body, timer}, output), newStreamChecker, r.OnProgress)
 	if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}

@@ -26,3 +26,18 @@ func (d Directory) LoadBackupTime(replica string) time.Time {
 	takenAt, _ := time.Parse(time.RFC3339Nano, string(contents))
 	return takenAt
 }
+
+func (d Directory) getRestoreProgressPath(ledger string) string {
+	return d.join("run", ledger+".restore-progress")
+}
+
+// SaveRestoreProgress records the last restore of ledger from a file. The record is no permit, and authorizes nothing.
+func (d Directory) SaveRestoreProgress(ledger, progress string) error {
+	return atomicfile.Write(d.getRestoreProgressPath(ledger), []byte(progress), publicFileMode)
+}
+
+// LoadRestoreProgress returns the record of SaveRestoreProgress, or "" if it cannot be read.
+func (d Directory) LoadRestoreProgress(ledger string) string {
+	contents, _ := os.ReadFile(d.getRestoreProgressPath(ledger))
+	return string(contents)
+}

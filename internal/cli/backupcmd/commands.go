@@ -56,8 +56,8 @@ func newProgressFunc(c *command.Context, verb string) backup.ProgressFunc {
 func newVerifyCommand(c *command.Context) *cobra.Command {
 	return &cobra.Command{
 		Use: "verify FILE", Short: "Check that a backup is complete and undamaged; it needs no network", Args: cobra.ExactArgs(1),
-		RunE: func(_ *cobra.Command, paths []string) error {
-			file, err := backup.Verify(paths[0], newProgressFunc(c, "verified"))
+		RunE: func(running *cobra.Command, paths []string) error {
+			file, err := backup.Verify(running.Context(), paths[0], newProgressFunc(c, "verified"))
 			if err != nil {
 				return err
 			}

@@ -51,6 +51,7 @@ func newLedgerRestoreCommand(c *command.Context) *cobra.Command {
 		skipper.Go(func() { skipRestoredWitnesses(ctx, c, names) })
 		return runChange(running, names)
 	}
+	addRestoreFromFiles(c, restoreCommand)
 	return restoreCommand
 }
 

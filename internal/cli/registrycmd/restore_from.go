@@ -1,0 +1,79 @@
+package registrycmd
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fallowmere/hopgate/internal/backup"
+	"github.com/fallowmere/hopgate/internal/cli/command"
+	"github.com/fallowmere/hopgate/internal/rollout"
+	"github.com/fallowmere/hopgate/protocol/standard"
+)
+
+// addRestoreFromFiles adds --from to restoreCommand, which must have --timeout.
+func addRestoreFromFiles(c *command.Context, restoreCommand *cobra.Command) {
+	restore, flags, signRestore := backup.Restore{ShowProgress: c.ShowProgress}, restoreCommand.Flags(), restoreCommand.RunE
+	flags.StringArrayVar(&restore.Paths, "from", nil, "do the whole restore from this backup `file`; give one for each ledger")
+	flags.BoolVar(&restore.DiscardsDisks, "discard-disks", false, "with --from: also set aside the disks that are newer than the backup")
+	flags.Bool(dryRunFlagName, false, "with --from: only run the checks, and say what would change")
+	restoreCommand.RunE = func(running *cobra.Command, names []string) error {
+		if len(restore.Paths) == 0 {
+			if restore.DiscardsDisks || isDryRun(running) {
+				return command.UsageErrorf("--discard-disks and --dry-run need --from")
+			}
+			return signRestore(running, names)
+		}
+		timeout, _ := flags.GetDuration("timeout")
+		if err := checkTimeout(timeout); err != nil {
+			return err
+		}
+		restore.Rollout = rollout.Config{
+			Directory: c.Directory, Protocols: standard.NewSet(), RestoredLedgers: names, Timeout: timeout, Logf: c.Logf,
+			IsDryRun: isDryRun(running),
+		}
+		restore.SkipWitnesses = func(ctx context.Context) { skipRestoredWitnesses(ctx, c, names) }
+		result, err := restore.Run(running.Context())
+		if err != nil {
+			return err
+		}
+		return c.Print(result, "%s", describeRestore(result, c.Directory.IsOperator()))
+	}
+}
+
+func describeRestore(result *backup.Result, isOperator bool) string {
+	var lines, remote []string
+	for _, target := range result.Ledgers {
+		file := target.Backup
+		if len(target.Installed) > 0 {
+			lines = append(lines, "On the backup: "+strings.Join(target.Installed, ", ")+".")
+		}
+		if len(target.Kept) > 0 {
+			lines = append(lines, "On present disks, which are at least as new as the backup: "+strings.Join(target.Kept, ", ")+".")
+		}
+		lines = append(lines, fmt.Sprintf("May be lost: all that %s saved or executed after block %d, since %s (%s ago).",
+			file.Ledger, file.Height, file.TakenAt.Format(time.RFC3339), time.Since(file.TakenAt).Round(time.Second)))
+		if result.IsFinished {
+			lines = append(lines, fmt.Sprintf("%[1]s serves again. `hopgate ledger losses %[1]s` lists the IDs to reconcile. It refuses "+
+				"ordered sends and unknown idempotency keys until `hopgate ledger reconcile %[1]s`.", file.Ledger))
+		}
+		remote = slices.Concat(remote, target.Remote)
+	}
+	switch {
+	case result.WasFinished:
+		lines = append(lines, "An earlier command has done this restore. Nothing has changed.")
+	case result.IsDryRun:
+		lines = append(lines, "The checks have passed. Nothing has changed.")
+	case result.IsFinished:
+	case isOperator:
+		lines = append(lines, "The restore is signed and NOT finished. Run this command with a copy of the file on the hosts of "+
+			strings.Join(remote, ", ")+", and then repeat it here.")
+	default:
+		lines = append(lines, "This host is ready. Once all hosts are, repeat the command in the operator's directory.")
+	}
+	return strings.Join(lines, "\n")
+}
