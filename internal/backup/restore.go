@@ -198,6 +198,22 @@ func (r *restoreRun) beginRestore(ctx context.Context) error {
 		if err := r.checkRemoteStopped(ctx, target); err != nil {
 			return err
 		}
+	}
+	if err := r.checkDisksLost(); err != nil {
+		return err
+	}
+	if r.Rollout.IsDryRun {
+		return r.checkRollout(ctx)
+	}
+	if err := r.signRestore(ctx); err != nil {
+		return err
+	}
+	return r.startReplicas(ctx)
+}
+
+// checkDisksLost fails if a ledger's local originals intersect every majority, so that it recovers without a restore.
+func (r *restoreRun) checkDisksLost() error {
+	for _, target := range r.targets {
 		originalCount, err := r.inspectDisks(target)
 		if err != nil {
 			return err
@@ -208,13 +224,7 @@ func (r *restoreRun) beginRestore(ctx context.Context) error {
 				"to the backup nevertheless, add --discard-disks", originalCount, memberCount, target.Backup.Ledger)
 		}
 	}
-	if r.Rollout.IsDryRun {
-		return r.checkRollout(ctx)
-	}
-	if err := r.signRestore(ctx); err != nil {
-		return err
-	}
-	return r.startReplicas(ctx)
+	return nil
 }
 
 // checkRollout fails if the restore could not be signed.
@@ -243,6 +253,12 @@ func (r *restoreRun) signRestore(ctx context.Context) error {
 	defer cancel()
 	skipper.Go(func() { r.SkipWitnesses(ctx) })
 	if err := r.checkRollout(ctx); err != nil {
+		return err
+	}
+	if err := r.stopReplicas(ctx); err != nil {
+		return err
+	}
+	if err := r.checkDisksLost(); err != nil { // The first check may have failed to read the disk of a running replica.
 		return err
 	}
 	if err := r.replaceDisks(ctx); err != nil {
@@ -341,6 +357,7 @@ func (r *restoreRun) checkRemoteStopped(ctx context.Context, target *Target) err
 
 // inspectDisks predicts the result of replaceDisks without a change, and counts the kept disks that are originals.
 func (r *restoreRun) inspectDisks(target *Target) (originalCount int, err error) {
+	target.Installed, target.Kept = nil, nil
 	for _, name := range target.local {
 		path := r.directory.GetDataDirectory(name)
 		summary, err := datadir.Inspect(path, target.Backup.getIdentity(name))
@@ -365,12 +382,17 @@ func (r *restoreRun) listLocal() (names []string) {
 	return names
 }
 
+func (r *restoreRun) stopReplicas(ctx context.Context) (err error) {
+	if names := r.listLocal(); len(names) > 0 { // An empty selection has every process.
+		_, err = deploy.Down(ctx, r.directory, deploy.Selection{Names: names})
+	}
+	return err
+}
+
 // replaceDisks stops the local replicas, and runs File.Install for each.
 func (r *restoreRun) replaceDisks(ctx context.Context) error {
-	if names := r.listLocal(); len(names) > 0 {
-		if _, err := deploy.Down(ctx, r.directory, deploy.Selection{Names: names}); err != nil {
-			return err
-		}
+	if err := r.stopReplicas(ctx); err != nil {
+		return err
 	}
 	for _, target := range r.targets {
 		target.Installed, target.Kept = nil, nil

@@ -50,10 +50,10 @@ func describeRestore(result *backup.Result, isOperator bool) string {
 	for _, target := range result.Ledgers {
 		file := target.Backup
 		if len(target.Installed) > 0 {
-			lines = append(lines, "On the backup: "+strings.Join(target.Installed, ", ")+".")
+			lines = append(lines, "Disks from the backup: "+strings.Join(target.Installed, ", ")+".")
 		}
 		if len(target.Kept) > 0 {
-			lines = append(lines, "On present disks, which are at least as new as the backup: "+strings.Join(target.Kept, ", ")+".")
+			lines = append(lines, "Disks that already have the backup's blocks or later ones: "+strings.Join(target.Kept, ", ")+".")
 		}
 		lines = append(lines, fmt.Sprintf("May be lost: all that %s saved or executed after block %d, since %s (%s ago).",
 			file.Ledger, file.Height, file.TakenAt.Format(time.RFC3339), time.Since(file.TakenAt).Round(time.Second)))
