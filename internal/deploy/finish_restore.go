@@ -49,8 +49,11 @@ func finishRestore(
 			continue
 		}
 		isConsumed, err := directory.ConsumeRestorePermit(record.Name, record.Incarnation)
-		if err != nil || !leader.AwaitsRestore && !leader.AwaitsPermit {
+		if err != nil {
 			return err
+		}
+		if !leader.AwaitsRestore && !leader.AwaitsPermit {
+			return directory.MarkRestoreApplied(record.Name, record.Incarnation)
 		}
 		if !hasRestore || leader.AwaitsRestore && !hadPermit || leader.Incarnation > record.Incarnation ||
 			leader.Incarnation == record.Incarnation && leader.AwaitsPermit {

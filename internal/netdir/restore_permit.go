@@ -3,6 +3,7 @@ package netdir
 import (
 	"fmt"
 
+	"github.com/fallowmere/hopgate/internal/atomicfile"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -18,13 +19,20 @@ func (d Directory) getRestorePermit(ledger string, incarnation ir.Incarnation) p
 	return permit(d.join("run", fmt.Sprintf("%s.restore-permit.%d", ledger, incarnation)))
 }
 
-// SaveRestorePermit creates the permit for incarnation of the ledger with that name. It spends the permit of the
-// previous incarnation, through which the ledger passes.
-func (d Directory) SaveRestorePermit(ledger string, incarnation ir.Incarnation) error {
+// SaveRestorePermit creates the permit for incarnation of the ledger with that name, which is never valid if isSpent or if
+// it was spent before. It spends the permit of the previous incarnation, through which the ledger passes.
+func (d Directory) SaveRestorePermit(ledger string, incarnation ir.Incarnation, isSpent bool) error {
 	if _, err := d.ConsumeRestorePermit(ledger, incarnation-1); err != nil {
 		return err
 	}
-	return d.getRestorePermit(ledger, incarnation).save()
+	file := d.getRestorePermit(ledger, incarnation)
+	if !isSpent && !file.isSpent() {
+		return file.save()
+	}
+	if _, err := file.consume(); err != nil {
+		return err
+	}
+	return atomicfile.Write(file.getSpentPath(), nil, 0o600)
 }
 
 // HasRestorePermit reports whether the permit of SaveRestorePermit is readable and valid.
@@ -32,10 +40,22 @@ func (d Directory) HasRestorePermit(ledger string, incarnation ir.Incarnation) b
 	return d.getRestorePermit(ledger, incarnation).isValid()
 }
 
-// HasRestore reports whether the permit for incarnation, or for a later one, is valid or spent.
+func getAppliedPath(file permit) string { return string(file) + ".applied" }
+
+// MarkRestoreApplied ends a spent permit, because the ledger has applied its revision. A ledger that lacks that revision
+// later has been rolled back again. It does nothing in a directory without that permit.
+func (d Directory) MarkRestoreApplied(ledger string, incarnation ir.Incarnation) error {
+	file := d.getRestorePermit(ledger, incarnation)
+	if !file.isSpent() || hasFile(getAppliedPath(file)) {
+		return nil
+	}
+	return atomicfile.Write(getAppliedPath(file), nil, 0o600)
+}
+
+// HasRestore reports whether the permit for incarnation, or for a later one, is valid or spent, and not yet applied.
 func (d Directory) HasRestore(ledger string, incarnation ir.Incarnation) bool {
 	for ; incarnation <= ir.MaxIncarnation; incarnation++ {
-		if file := d.getRestorePermit(ledger, incarnation); file.isValid() || file.isSpent() {
+		if file := d.getRestorePermit(ledger, incarnation); file.isValid() || file.isSpent() && !hasFile(getAppliedPath(file)) {
 			return true
 		}
 	}

@@ -26,7 +26,7 @@ func TestRestorePermitSurvivesNeitherACopyNorItsUse(t *testing.T) {
 			t.Fatalf("permit %d in %s: valid %t, consumed %t, %v; expected %t", incarnation, name, isValid, isConsumed, err, expected)
 		}
 	}
-	if err := Directory(root+"/original").SaveRestorePermit("a", 1); err != nil {
+	if err := Directory(root+"/original").SaveRestorePermit("a", 1, false); err != nil {
 		t.Fatal(err)
 	}
 	runShell("cp -a original copy; mkdir -p linked/run; ln original/run/* linked/run; chmod -R g+w original")
@@ -43,10 +43,27 @@ func TestRestorePermitSurvivesNeitherACopyNorItsUse(t *testing.T) {
 		}
 	}
 	for _, incarnation := range []ir.Incarnation{2, 3} {
-		if err := Directory(root+"/original").SaveRestorePermit("a", incarnation); err != nil {
+		if err := Directory(root+"/original").SaveRestorePermit("a", incarnation, false); err != nil {
 			t.Fatal(err)
 		}
 	}
 	requirePermit("original", 2, false)
 	requirePermit("original", 3, true)
+}
+
+func TestSpentRestorePermitStaysSpentAndEndsWhenItIsApplied(t *testing.T) {
+	t.Parallel()
+	directory := Directory(t.TempDir())
+	requireState := func(err error, expectsRestore bool) {
+		t.Helper()
+		isValid, hasRestore := directory.HasRestorePermit("a", 1), directory.HasRestore("a", 1)
+		if err != nil || isValid || hasRestore != expectsRestore {
+			t.Fatalf("the error is %v, HasRestorePermit is %t and HasRestore is %t, expected nil, false and %t", err, isValid, hasRestore, expectsRestore)
+		}
+	}
+	requireState(directory.SaveRestorePermit("a", 1, true), true)
+	requireState(directory.SaveRestorePermit("a", 1, false), true)
+	requireState(directory.MarkRestoreApplied("a", 1), false)
+	requireState(directory.SaveRestorePermit("a", 1, false), false)
+	requireState(directory.SaveRestorePermit("a", 2, false), true)
 }

@@ -14,6 +14,8 @@ type restorePermits struct {
 	node       *node
 	ledgerName string
 	warning    sync.Once
+	// applied is the last argument of MarkApplied.
+	applied ir.Incarnation
 }
 
 func (p *restorePermits) HasRestore(incarnation ir.Incarnation) bool {
@@ -26,6 +28,16 @@ func (p *restorePermits) SpendPermit(incarnation ir.Incarnation) (bool, error) {
 		p.warning.Do(func() { p.node.logger.Warn("cannot consume the restore permit", "error", err) })
 	}
 	return isConsumed, err
+}
+
+func (p *restorePermits) MarkApplied(incarnation ir.Incarnation) {
+	if incarnation == p.applied {
+		return
+	}
+	p.applied = incarnation
+	if err := p.node.Directory.MarkRestoreApplied(p.ledgerName, incarnation); err != nil {
+		p.node.logger.Warn("cannot record that the restore is applied", "incarnation", incarnation, "error", err)
+	}
 }
 
 // newFinishRestoreHandler serves netdir.FinishRestorePath. It lets copied disks serve, so only the operator may call it.

@@ -16,6 +16,10 @@ import (
 // commitProposal has the sequencer commit the last revision of next, which is in the proposal file,
 // and then saves it. Until then no process can read it, so a refused one can be discarded.
 func (o *Operator) commitProposal(ctx context.Context, next *registry.Registry, description string) error {
+	restored := o.listRestoredLedgers(next)
+	if err := o.permitRestoredSequencer(ctx, restored); err != nil {
+		return err
+	}
 	err := o.submitProposal(ctx, next)
 	if ir.GetCode(err) == ir.CodeInvalidRevision {
 		return o.discardProposal(description, err)
@@ -28,6 +32,9 @@ func (o *Operator) commitProposal(ctx context.Context, next *registry.Registry, 
 			err, next.Revision())
 	}
 	if err := o.Directory.SaveRevision(next.Revisions()[next.Revision()-1]); err != nil {
+		return err
+	}
+	if err := o.savePermits(ctx, restored); err != nil {
 		return err
 	}
 	o.setRegistry(next)

@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"slices"
 	"strings"
@@ -9,6 +10,9 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
+
+// restoreRequestLength is the number of random base32 characters in a restore's description.
+const restoreRequestLength = 8
 
 // RestoreLedgers starts the next incarnation of Config.RestoredLedgers, and returns their records. It leaves the
 // restore permits of those that do not answer in the directory.
@@ -27,29 +31,54 @@ func (o *Operator) RestoreLedgers(ctx context.Context) ([]registry.Ledger, error
 		restored.Incarnation++
 		changes.Ledgers = append(changes.Ledgers, restored)
 	}
-	savePermits := func() (err error) {
-		for _, restored := range changes.Ledgers {
-			err = errors.Join(err, o.savePermit(ctx, &restored))
-		}
-		return err
+	description := "restore ledger " + strings.Join(names, ", ")
+	if !o.isOffline { // Otherwise the sequencer would confirm one revision to two directories, and both would have a permit.
+		description += " (request " + rand.Text()[:restoreRequestLength] + ")"
 	}
-	if err := o.saveRevision(ctx, "restore ledger "+strings.Join(names, ", "), changes, savePermits); err != nil {
+	if err := o.saveRevision(ctx, description, changes, nil); err != nil {
 		return nil, err
 	}
-	return changes.Ledgers, o.install(ctx)
+	if err := o.install(ctx); err != nil {
+		return nil, err
+	}
+	for _, restored := range changes.Ledgers {
+		if state := o.states[restored.ID]; state != nil && state.isReachable() {
+			err = errors.Join(err, o.Directory.MarkRestoreApplied(restored.Name, restored.Incarnation))
+		}
+	}
+	return changes.Ledgers, err
 }
 
-// savePermit spends the permit of restored at once if that ledger answers. It then runs on original disks, and takes the
-// revision from this change.
-func (o *Operator) savePermit(ctx context.Context, restored *registry.Ledger) error {
-	err := o.Directory.SaveRestorePermit(restored.Name, restored.Incarnation)
-	if state := o.states[restored.ID]; err != nil || state == nil || !state.isReachable() {
-		return err
+// listRestoredLedgers returns the records of next that start an incarnation.
+func (o *Operator) listRestoredLedgers(next *registry.Registry) []registry.Ledger {
+	return slices.DeleteFunc(slices.Clone(next.Records().Ledgers), func(record registry.Ledger) bool {
+		previous := o.current.GetLedger(record.ID)
+		return previous == nil || previous.Incarnation >= record.Incarnation
+	})
+}
+
+// permitRestoredSequencer lets the sequencer commit the revision that restores it, if it is among restored.
+func (o *Operator) permitRestoredSequencer(ctx context.Context, restored []registry.Ledger) error {
+	sequencer, err := o.getSequencer()
+	return o.savePermits(ctx, slices.DeleteFunc(slices.Clone(restored), func(record registry.Ledger) bool {
+		return err != nil || record.Name != sequencer.Ledger
+	}))
+}
+
+// savePermits follows the commit of the revision that has restored, because until then another directory can restore
+// the same incarnation. The permit of a ledger that answers is spent from the start: that ledger runs on original
+// disks, and takes the revision from this change.
+func (o *Operator) savePermits(ctx context.Context, restored []registry.Ledger) error {
+	for _, record := range restored {
+		state := o.states[record.ID]
+		isSpent := state != nil && state.isReachable()
+		if err := o.Directory.SaveRestorePermit(record.Name, record.Incarnation, isSpent); err != nil {
+			return err
+		}
+		if isSpent {
+			o.Ledgers.AnnounceSpentPermit(ctx, o.current, &record)
+		}
 	}
-	if _, err := o.Directory.ConsumeRestorePermit(restored.Name, restored.Incarnation); err != nil {
-		return err
-	}
-	o.Ledgers.AnnounceSpentPermit(ctx, o.current, restored)
 	return nil
 }
 

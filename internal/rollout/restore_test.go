@@ -79,3 +79,37 @@ func TestRevisionThatTheRestoredSequencerLostReachesNoLedger(t *testing.T) {
 	n.resume(false)
 	n.requireAgreement(1)
 }
+
+// Both directories have surveyed the network before either proposes its restore.
+func TestConcurrentRestoresLeaveOnePermit(t *testing.T) {
+	n := newFakeNetwork(t, 0)
+	n.isDown["b"] = true
+	first, second := n.openCopy(), n.openCopy()
+	first.RestoredLedgers, second.RestoredLedgers = []string{"b"}, []string{"b"}
+	_, err := first.RestoreLedgers(t.Context())
+	requireNoError(t, err)
+	_, err = second.RestoreLedgers(t.Context())
+	if !first.Directory.HasRestorePermit("b", 1) || second.Directory.HasRestore("b", 1) || err == nil {
+		t.Fatalf("the second restore gives the error %v, expected one, and a permit only in the first directory", err)
+	}
+}
+
+func TestRestoreHasNoPermitBeforeItsRevisionIsCommitted(t *testing.T) {
+	n := newFakeNetwork(t, 0)
+	n.isDown["b"], n.isReadOnly["a"] = true, true
+	operator, err := Open(t.Context(), Config{
+		Directory: n.directory, RestoredLedgers: []string{"b"}, Protocols: standard.NewSet(), Ledgers: n, Logf: t.Logf,
+	})
+	requireNoError(t, err)
+	_, err = operator.RestoreLedgers(t.Context())
+	requireCode(t, err, ir.CodeUnavailable)
+	requireNoError(t, operator.Close())
+	if n.directory.HasRestore("b", 1) {
+		t.Fatal("the directory has a permit for incarnation 1, which another directory can still restore")
+	}
+	n.isReadOnly["a"] = false
+	n.resume(false)
+	if !n.directory.HasRestorePermit("b", 1) {
+		t.Fatal("the resumed restore has no permit, expected a valid one")
+	}
+}

@@ -205,6 +205,51 @@ func TestForcedRecoveryDuringARestoreSpendsItsPermit(t *testing.T) {
 	n.requireAwaitedRestore(alpha, time.Minute)
 }
 
+// Only the first leader runs from the permit's directory, and it stays down through the forced recovery.
+func TestForcedRecoveryWithoutThePermitDirectoryLeavesNoPermit(t *testing.T) {
+	t.Parallel()
+	n := startPair(t, "committee")
+	n.exchangeMessages()
+	n.World.RunFor(time.Second)
+	replicas, disks := n.listReplicas(alpha), n.backUpAlpha()
+	n.powerOff(slices.Concat(replicas, n.listRelayers()))
+	n.signRestore(beta)
+	n.restartFrom(toFileCopies(disks))
+	revision := n.current.Revisions()[n.current.Revision()-1]
+	n.waitUntil("every log has the revision", func() bool {
+		return !slices.ContainsFunc(replicas, func(name string) bool { return !hasInLog(n.Disks[name].Log(), revision) })
+	})
+	n.isForced, n.lacksPermit = true, true
+	n.startAll(replicas)
+	n.saveMessage(alpha, "lost")
+	n.isForced, n.lacksPermit = false, false
+	n.restartFrom(toFileCopies(disks))
+	n.requireAwaitedRestore(alpha, time.Minute)
+}
+
+// Another directory has restored the ledger again, and that incarnation may have served.
+func TestPermitOfASupersededRestoreReleasesNoCopies(t *testing.T) {
+	t.Parallel()
+	n, _, _ := startCopiedAlpha(t)
+	n.lacksPermit = true
+	n.powerOff(n.listReplicas(alpha))
+	n.signRestore(beta)
+	n.signRestore(beta)
+	for _, name := range n.listReplicas(alpha) {
+		n.SetRegistry(name, n.current)
+	}
+	n.startAll(n.listReplicas(alpha))
+	n.requireAwaitedRestore(alpha, 20*time.Second)
+	n.finishRestore(1, true, 20*time.Second)
+	n.finishRestore(2, false, 20*time.Second)
+	n.requireAwaitedRestore(alpha, 20*time.Second)
+	n.finishRestore(2, true, time.Minute)
+	n.waitForLeader(alpha)
+	if id := n.saveMessage(alpha, "other"); id.Sequence != 2*ir.IncarnationSpan+1 {
+		t.Fatalf("the first message after the restores is %v, expected the first of incarnation 2", id)
+	}
+}
+
 func hasInLog(log storage.Log, data []byte) bool {
 	base, _ := log.GetBase()
 	if base == log.GetLastIndex() {

@@ -10,6 +10,8 @@ type restorePermits struct {
 
 func (restorePermits) HasRestore(ir.Incarnation) bool { return true }
 
+func (restorePermits) MarkApplied(ir.Incarnation) {}
+
 func (p restorePermits) SpendPermit(incarnation ir.Incarnation) (bool, error) {
 	previous := p.consumed[p.ledger]
 	p.consumed[p.ledger] = max(previous, incarnation)

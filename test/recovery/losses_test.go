@@ -28,7 +28,7 @@ func TestStoppedLedgerThatLacksItsRestoreGetsNoAdviceOfAnother(t *testing.T) {
 	signed, err := current.SignRevision("restore", registry.Records{Ledgers: []registry.Ledger{restored}}, f.Directory.GetOperatorKeyring())
 	f.RequireNoError(err)
 	f.RequireNoError(operator.Directory.SaveRevision(signed))
-	f.RequireNoError(f.Directory.SaveRestorePermit("a", restored.Incarnation))
+	f.RequireNoError(f.Directory.SaveRestorePermit("a", restored.Incarnation, false))
 
 	operator.requireFailure("a has not started incarnation 1 yet", "ledger losses a --timeout 300ms")
 	operator.waitForFinding(`"restore_pending"`)

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -157,4 +158,41 @@ func TestFinishRestoreStartsOriginalDisksAndSpendsThePermit(t *testing.T) {
 	f.rollBackDisks()
 	f.startWaitingLedger("a")
 	operator.requireFailure("`hopgate ledger restore a`", "ledger finish-restore a")
+}
+
+// The permit of a restore in another directory releases the copies, which know of no later one.
+func TestAppliedRestoreAdmitsItsRevisionNoSecondTime(t *testing.T) {
+	t.Parallel()
+	for _, isLocal := range []bool{false, true} {
+		t.Run(fmt.Sprint("isLocal=", isLocal), func(t *testing.T) {
+			t.Parallel()
+			f := startFixture(t)
+			outdated := f.restoreFromOtherDirectory()
+			f.runCommand("down", f.LoadRegistry().GetLedgerByName("a").Relayers...) // No witness sees a later message.
+			operator := f
+			if !isLocal {
+				operator = f.copyOperatorDirectory()
+			}
+			operator.runCommand("ledger restore a")
+			f.startWaitingLedger("a")
+			operator.runCommand("ledger finish-restore a")
+			f.requireNextID("a/b/inbox/20000000000001")
+			f.rollBackDisks()
+			f.runCommand("down b")
+			f.removeFiles(filepath.Join(f.Directory.GetRevisionsDirectory(), "*"))
+			f.copyTree(outdated.Directory.GetRevisionsDirectory(), f.Directory.GetRevisionsDirectory())
+			f.startWaitingLedger("a")
+			outdated.runCommand("ledger finish-restore a")
+			f.startWaitingLedger("b")
+			testnet.WaitUntil(t, "a refuses the second revision", func() bool {
+				return strings.Contains(f.Run("health").Stdout, "waits for the permit of that restore")
+			})
+			operator.requireFailure("`hopgate ledger restore a`", "ledger finish-restore a")
+			f.runCommand("down a")
+			operator.runCommand("ledger restore a")
+			f.startWaitingLedger("a")
+			operator.runCommand("ledger finish-restore a")
+			f.requireNextID("a/b/inbox/30000000000001")
+		})
+	}
 }

@@ -57,6 +57,33 @@ func writeUnnamedDirectory(t *testing.T, steps []historyStep) (directory, descri
 	return directory, description
 }
 
+// The bundles of releases 2c549c8 and ea271bc have such a disk.
+func TestInitialDiskOfAnEarlierReleaseIsACopy(t *testing.T) {
+	for _, test := range []struct {
+		manifest     []byte
+		hasData      bool
+		expectedCopy bool
+	}{
+		{manifest: []byte{unnamedDiskVersion, 1, 0}, expectedCopy: true},
+		{manifest: (&storage.Identity{}).Append([]byte{2, 1, 0}), expectedCopy: true},
+		{manifest: []byte{unnamedDiskVersion, 1, 0}, hasData: true},
+		{manifest: (&storage.Identity{}).Append([]byte{diskVersion, 1, 0})},
+	} {
+		directory := t.TempDir()
+		if test.hasData { // The bundle was copied over the data.
+			directory, _ = writeUnnamedDirectory(t, makeRounds(1))
+		}
+		encoded := diskfile.AppendChecksum(append([]byte(manifestMagic), test.manifest...), 0)
+		requireNoError(t, os.WriteFile(filepath.Join(directory, manifestName), encoded, 0o600))
+		for range 2 {
+			disk, err := Open(directory, Options{})
+			requireNoError(t, err)
+			requireEqual(t, fmt.Sprintf("IsCopy for %+v", test), disk.IsCopy(), test.expectedCopy)
+			requireNoError(t, disk.Close())
+		}
+	}
+}
+
 func TestForeignDirectoryIsRefusedAndUnchanged(t *testing.T) {
 	t.Parallel()
 	directory, memory := t.TempDir(), storagetest.NewMemoryDisk(true)
