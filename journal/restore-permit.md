@@ -71,8 +71,8 @@ The expiry and the side effect of `health` are gone. `TestUnusedPermitReusesNoID
 **A wrong guess:** that the check made the leader's discarding of the permit unnecessary. A leader on copies that runs from the permit's directory admits the revision before it spends the permit.
 A forced recovery before that block was applied then served with a valid permit (`TestForcedRecoveryDuringARestoreSpendsItsPermit`). Every replica in a verified term now spends the permit of what it has applied.
 
-## What remains
+That needed a replica that runs from the permit's directory. The [review](permit-review.md) replaced it: a leader on copies spends the permit before it admits the revision, and campaigns at once.
 
-That last step needs a replica that runs from the permit's directory. If only some do, and all of those are down from that admission until after the forced recovery and a second rollback, the permit stays valid.
+## What remains
 
 A volume snapshot of the directory between `ledger restore` and the start keeps the permit, as it keeps every other identity.

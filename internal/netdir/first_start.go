@@ -48,14 +48,21 @@ func (d Directory) ExchangeFirstStartPermit(ledger string, tokens map[string]uin
 	if err == nil {
 		err = atomicfile.Write(d.getFirstStartTokensPath(ledger), encoded, 0o600)
 	}
+	if err == nil {
+		err = d.DiscardFirstStartPermit(ledger)
+	}
 	if err != nil {
 		return err
 	}
-	return d.DiscardFirstStartPermit(ledger)
+	return os.RemoveAll(string(d.getFirstStartPermit(ledger))) // A forced start has left its copy of the permit.
 }
 
-// LoadFirstStartTokens returns the tokens of ExchangeFirstStartPermit, or nil.
+// LoadFirstStartTokens returns the tokens of ExchangeFirstStartPermit, or nil. They count only once the permit is spent:
+// a copy of the directory could otherwise start the ledger, and leave the original its permit.
 func (d Directory) LoadFirstStartTokens(ledger string) (tokens map[string]uint64, err error) {
+	if status, err := os.Stat(string(d.getFirstStartPermit(ledger))); err == nil && status.Size() > 0 {
+		return nil, nil
+	}
 	path := d.getFirstStartTokensPath(ledger)
 	encoded, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {

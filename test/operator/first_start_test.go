@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/fallowmere/hopgate/internal/deploy"
+	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/internal/testnet"
 )
@@ -169,4 +170,59 @@ func TestNewLedgerWaitsForItsNeighbour(t *testing.T) {
 	}
 	network.MustRun("up", "b")
 	waitForFinding(t, network, "ledger a has stopped, because it lacks a block")
+}
+
+// The command was killed after it had saved the tokens, and before it spent the permit.
+func TestTokensStartNoLedgerWhileThePermitIsUnspent(t *testing.T) {
+	t.Parallel()
+	network := testnet.Init(t, testnet.Options{Topology: singleLedgerTopology})
+	backup := copyNetwork(t, network)
+	startEmptyHost(t, writeLocalBundle(t, network))
+	interruptFirstStart(t, network)
+	const tokensPath = "/first-starts/a.tokens"
+	network.RequireNoError(os.Link(string(network.Directory)+tokensPath, string(backup.Directory)+tokensPath))
+	requireFailure(t, backup.Run("ledger", "first-start"), "no first-start permit for a")
+}
+
+// Both directories, and every process, are as if the other directory had never been used.
+func TestKnownIssueCopiesOfTheOperatorDirectoryStartOneIncarnationTwice(t *testing.T) {
+	t.Parallel()
+	for name, startIncarnation := range map[string]func(t *testing.T, operator *testnet.Network, bundle netdir.Directory) *testnet.Network{
+		"first start": func(t *testing.T, operator *testnet.Network, bundle netdir.Directory) *testnet.Network {
+			host := startEmptyHost(t, bundle)
+			if operator.Run("ledger", "first-start").ExitCode != 0 {
+				operator.MustRun("ledger", "first-start", "--force")
+			}
+			return host
+		},
+		"restore": func(t *testing.T, operator *testnet.Network, backup netdir.Directory) *testnet.Network {
+			host := testnet.New(t, "")
+			copyDirectory(t, backup, host.Directory)
+			operator.MustRun("ledger", "restore", "a", "b")
+			copyDirectory(t, netdir.Directory(operator.Directory.GetRevisionsDirectory()), netdir.Directory(host.Directory.GetRevisionsDirectory()))
+			host.Run("up", "--timeout", "1s") // The ledgers wait for their permits.
+			operator.MustRun("ledger", "finish-restore", "a", "b")
+			return host
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network := testnet.Init(t, testnet.Options{Topology: pairTopology})
+			files := writeLocalBundle(t, network)
+			if name == "restore" {
+				host := startEmptyHost(t, files)
+				network.MustRun("ledger", "first-start")
+				sendMessage(network)
+				host.MustRun("down")
+				files = host.Directory
+			}
+			var ids []string
+			for _, operator := range []*testnet.Network{copyNetwork(t, network), network} {
+				host := startIncarnation(t, operator, files)
+				ids = append(ids, operator.MustRun("send", "--from", "a", "--to", "b", "--payload", "x"))
+				host.MustRun("down")
+			}
+			knownissue.Expect(t, ids[0] == ids[1], "two copies of the operator's directory each start the same incarnation")
+		})
+	}
 }
