@@ -1,0 +1,1 @@
+# Review of first starts and restore permits
