@@ -133,7 +133,7 @@ linters:
           deny:
             - { pkg: github.com/fallowmere/hopgate, desc: row 4 imports only rows 1 and 4 }
         row5:
-          files: ["!$test", "**/client/*.go", "**/client/internal/**", "**/internal/{agent,agents,api,archive,explorer,health,metrics,relayer}/**"]
+          files: ["!$test", "**/client/*.go", "**/client/internal/**", "**/internal/{agent,agents,api,archive,breakdown,explorer,health,metrics,relayer}/**"]
           list-mode: lax
           allow:
             - github.com/fallowmere/hopgate/app$
@@ -148,6 +148,7 @@ linters:
             - github.com/fallowmere/hopgate/internal/archive
             - github.com/fallowmere/hopgate/internal/atomicfile
             - github.com/fallowmere/hopgate/internal/fileid
+            - github.com/fallowmere/hopgate/internal/breakdown
             - github.com/fallowmere/hopgate/internal/explorer
             - github.com/fallowmere/hopgate/internal/health
             - github.com/fallowmere/hopgate/internal/gateway$

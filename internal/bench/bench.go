@@ -16,7 +16,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/audit"
 	"github.com/fallowmere/hopgate/internal/audit/history"
 	"github.com/fallowmere/hopgate/internal/audit/live"
-	"github.com/fallowmere/hopgate/internal/bench/breakdown"
+	"github.com/fallowmere/hopgate/internal/breakdown"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )

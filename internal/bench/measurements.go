@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/fallowmere/hopgate/internal/audit"
-	"github.com/fallowmere/hopgate/internal/bench/breakdown"
+	"github.com/fallowmere/hopgate/internal/breakdown"
 	"github.com/fallowmere/hopgate/ir"
 )
 

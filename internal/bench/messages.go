@@ -4,8 +4,8 @@ import (
 	"iter"
 	"time"
 
-	"github.com/fallowmere/hopgate/internal/bench/breakdown"
 	"github.com/fallowmere/hopgate/internal/bench/flowmix"
+	"github.com/fallowmere/hopgate/internal/breakdown"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )

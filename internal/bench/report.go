@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"github.com/fallowmere/hopgate/internal/audit"
-	"github.com/fallowmere/hopgate/internal/bench/breakdown"
+	"github.com/fallowmere/hopgate/internal/breakdown"
 )
 
 // maxTextTimelineRows bounds the timeline in the text report, whose rows then span several seconds.

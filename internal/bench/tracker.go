@@ -14,7 +14,7 @@ import (
 	"github.com/fallowmere/hopgate/event"
 	"github.com/fallowmere/hopgate/internal/audit"
 	"github.com/fallowmere/hopgate/internal/audit/history"
-	"github.com/fallowmere/hopgate/internal/bench/breakdown"
+	"github.com/fallowmere/hopgate/internal/breakdown"
 	"github.com/fallowmere/hopgate/internal/routing"
 	"github.com/fallowmere/hopgate/ir"
 )

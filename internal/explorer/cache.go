@@ -32,6 +32,8 @@ type result[T any] struct {
 type cache[T any] struct {
 	// fetch gets the last successful value, which it must not modify.
 	fetch func(ctx context.Context, previous T) (T, error)
+	// interval is the shortest time between two fetches, if it exceeds refreshInterval.
+	interval time.Duration
 
 	mutex                sync.Mutex
 	value                T
@@ -46,7 +48,7 @@ type cache[T any] struct {
 func (c *cache[T]) refresh(ctx context.Context) <-chan struct{} {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.pending == nil && time.Since(c.startedAt) >= refreshInterval {
+	if c.pending == nil && time.Since(c.startedAt) >= max(refreshInterval, c.interval) {
 		c.pending, c.startedAt = make(chan struct{}), time.Now()
 		go c.update(ctx, c.value)
 	}

@@ -17,7 +17,7 @@ var indexTemplate = template.Must(template.ParseFS(assets, "assets/index.html"))
 func addPages(mux *http.ServeMux) {
 	for _, page := range []string{
 		"/{$}", "/ledger/{name}", "/message/{id...}", "/search", "/problems", "/messages", "/failed", "/all", "/decisions",
-		"/refusals", "/channels", "/verify",
+		"/refusals", "/channels", "/overhead", "/verify",
 	} {
 		mux.Handle("GET "+page, newIndexHandler(http.StatusOK))
 	}

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/internal/breakdown"
 	"github.com/fallowmere/hopgate/internal/health"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -35,6 +36,8 @@ type server struct {
 	network  *client.Client
 	observer *health.Observer
 	findings cache[[]health.Finding]
+	monitor  *breakdown.Monitor
+	overhead cache[overheadHistory]
 	// lifetime bounds the reads that outlive the request that started them.
 	lifetime context.Context
 	// caches maps a ledger's name to its *ledgerCaches.
@@ -50,12 +53,15 @@ type server struct {
 func NewHandler(ctx context.Context, observer *health.Observer, allowedHosts []string) http.Handler {
 	s := &server{network: observer.Client, observer: observer, lifetime: ctx}
 	s.findings.fetch = s.fetchFindings
+	s.monitor = breakdown.NewMonitor(observer.NewTLSConfig)
+	s.overhead.fetch, s.overhead.interval = s.fetchOverhead, overheadRefreshInterval
 	mux := http.NewServeMux()
 	addPages(mux)
 	scans := make(chan struct{}, maxConcurrentScans)
 	lookups := make(chan struct{}, maxConcurrentLookups)
 	verifications := make(chan struct{}, maxConcurrentVerifications)
 	mux.Handle("GET /api/network", endpoint(s.getNetwork))
+	mux.Handle("GET /api/overhead", endpoint(s.getOverhead))
 	mux.Handle("GET /api/ledger", endpoint(s.getLedger))
 	mux.Handle("GET /api/refusals", endpoint(s.listRefusals))
 	mux.Handle("GET /api/problems", endpoint(s.listProblems))

@@ -85,6 +85,9 @@ func NewObserver(directory netdir.Directory, network *client.Client) (*Observer,
 	return &Observer{Client: network, directory: directory, newTLSConfig: secrets.Credentials.ClientConfig}, nil
 }
 
+// NewTLSConfig returns the configuration of a connection to the process processName.
+func (o *Observer) NewTLSConfig(processName string) *tls.Config { return o.newTLSConfig(processName) }
+
 // ObserveNetwork observes every ledger and process once.
 func (o *Observer) ObserveNetwork(ctx context.Context, window time.Duration) Observation {
 	observed := Observation{Registry: o.Client.RefreshRegistry(ctx), Time: time.Now(), Window: window}

@@ -36,6 +36,9 @@ func NewStageHandler(config Config) http.Handler {
 		if err := config.RunEvent(request.Context(), func() {
 			page.LeaderName = config.Replica.GetStatus().LeaderName
 			page.Spans, page.NextCursor = config.Replica.GetStages().ListSpans(cursor)
+			for _, histogram := range config.Overhead.histograms {
+				page.Overhead.Add(histogram)
+			}
 		}); err != nil {
 			http.Error(response, err.Error(), http.StatusServiceUnavailable)
 			return

@@ -18,24 +18,29 @@ const (
 	minSpanSize = 5
 )
 
-// Page is a result of Recorder.ListSpans.
+// Page is a result of Recorder.ListSpans, with the state of its replica.
 type Page struct {
 	// LeaderName is empty if the replica knows no leader.
 	LeaderName string
 	NextCursor uint64
 	Spans      []Span
+	// Overhead has every execution that the replica has applied since its process started.
+	Overhead Histogram
 }
 
 // Encode returns the page's encoding, which has durations in whole microseconds.
 func (p *Page) Encode() []byte {
-	buffer := wire.AppendBytes(append(make([]byte, 0, 64+20*len(p.Spans)), pageVersion), p.LeaderName)
+	buffer := wire.AppendBytes(append(make([]byte, 0, 256+20*len(p.Spans)), pageVersion), p.LeaderName)
 	buffer = wire.AppendUint(wire.AppendUint(buffer, p.NextCursor), len(p.Spans))
 	for _, span := range p.Spans {
 		buffer = wire.AppendUint(wire.AppendUint(buffer, span.Stage), span.BlockTime)
 		buffer = wire.AppendUint(buffer, span.Duration.Microseconds())
 		buffer = wire.AppendUint(wire.AppendUint(buffer, span.Origin.Link), span.Origin.EarliestAt)
 	}
-	return buffer
+	for _, count := range p.Overhead.BucketCounts {
+		buffer = wire.AppendUint(buffer, count)
+	}
+	return wire.AppendUint(buffer, math.Float64bits(p.Overhead.SumSeconds))
 }
 
 // DecodePage is the inverse of Encode.
@@ -52,5 +57,9 @@ func DecodePage(encoded []byte) (Page, error) {
 			Origin:    Origin{Link: ir.LinkID(reader.Uint32()), EarliestAt: ir.ReadTime(reader)},
 		}
 	}
+	for index := range page.Overhead.BucketCounts {
+		page.Overhead.BucketCounts[index] = reader.Uint()
+	}
+	page.Overhead.SumSeconds = math.Float64frombits(reader.Uint())
 	return page, reader.Finish()
 }

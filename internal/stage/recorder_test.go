@@ -40,6 +40,7 @@ func TestPageRoundTrip(t *testing.T) {
 		{Stage: BlockWait, BlockTime: 5000, Duration: 3 * time.Millisecond, Origin: Origin{Link: 2, EarliestAt: 4990}},
 		{Stage: BlockWait, BlockTime: 5000},
 	}}
+	page.Overhead.Observe(130 * time.Millisecond)
 	encoded := page.Encode()
 	if decoded, err := DecodePage(encoded); err != nil || !reflect.DeepEqual(decoded, page) {
 		t.Errorf("got %v and the error %v, expected %v", decoded, err, page)

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
-	"github.com/fallowmere/hopgate/internal/bench/breakdown"
+	"github.com/fallowmere/hopgate/internal/breakdown"
 )
 
 // bound is the kind of a figure's target.

@@ -13,6 +13,7 @@ import {
 } from "./pages/lists";
 import { showMessage } from "./pages/message";
 import { showNetwork } from "./pages/network";
+import { showOverhead } from "./pages/overhead";
 import { showSearch } from "./pages/search";
 import { showVerify } from "./pages/verify";
 import { buildUrl, ROOT_PATH } from "./urls";
@@ -25,6 +26,7 @@ const ROUTES = new Map<string, [title: string, showPage: (page: Page, argument: 
   ["search", ["Search", showSearch]],
   ["refusals", ["Refusals", showRefusals]],
   ["problems", ["Problems", showProblems]],
+  ["overhead", ["Overhead", showOverhead]],
   ["messages", ["Unsettled messages", showMessages]],
   ["failed", ["Failed messages", showFailed]],
   ["all", ["All messages", showAllMessages]],

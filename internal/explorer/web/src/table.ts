@@ -6,7 +6,7 @@ import { parseDisplayedValue } from "./format";
 export type Column<T> = [
   title: string,
   renderCell: (row: T) => Child,
-  className?: "number" | "nowrap" | "wide" | "identifier",
+  className?: "number" | "nowrap" | "wide" | "identifier" | "bar",
 ];
 
 /** The chosen order of each kind of table, by its column titles. It outlives updates and navigation. */

@@ -200,3 +200,37 @@ export interface ListedMessage extends Decision {
   sender?: string;
   caller?: string;
 }
+
+/** The bounds of a histogram's bucket. The upper one is 0 if there is none. */
+export type Bucket = [lowerMs: number, upperMs: number];
+
+export interface OverheadFigures {
+  messages: number;
+  mean_ms: number;
+  p50_ms: Bucket;
+  p99_ms: Bucket;
+}
+
+export interface Delays {
+  /** The means of the measured stages. */
+  stages_ms: Partial<Record<string, number>>;
+  total_ms: number;
+  max_ms: number;
+}
+
+export interface OverheadSummary {
+  time: string;
+  overhead?: OverheadFigures;
+  hop: Delays;
+  missing?: string[];
+  ledgers?: (Delays & { name: string; overhead?: OverheadFigures })[];
+  links?: (Delays & Direction & { batches: number })[];
+}
+
+export interface Overhead extends OverheadSummary {
+  measuring?: boolean;
+  points?: OverheadSummary[];
+  problems?: Finding[];
+  other_problem_count: number;
+  diagnosing?: boolean;
+}

@@ -168,6 +168,30 @@ test("an unknown address has the explorer's frame and a way back", async () => {
   await waitForText("No problems found.");
 });
 
+test("the overhead is unknown without traffic, and then measured by stage", async () => {
+  const findStatistic = (name) => page.locator(".statistics div").filter({ hasText: name }).locator("dd");
+  await findStatistic("Mean overhead").getByRole("link", { name: "–" }).click();
+  await waitForText("No traffic was measured.", findCard("Overhead over time"));
+  assert.equal(await findStatistic("p99").textContent(), "–");
+  const link = findCard("Slowest links").getByRole("row").filter({ hasText: "hub → alpha" });
+  const measurements = [
+    link.locator('[data-label="Relay"]').filter({ hasText: /\d/ }),
+    findCard("Slowest ledgers").locator('[data-label="Signing"]').filter({ hasText: /\d/ }),
+    findStatistic("p99").filter({ hasText: /^[\d.]+–[\d.]+ m?s$/ }),
+    findCard("Overhead over time").locator('rect[data-stage="mean"]'),
+    findCard("Mean hop by stage").locator("title").filter({ hasText: "Slowest link: " }),
+  ];
+  // The records of a leader's first seconds are not counted, so one message may not be enough.
+  const deadline = Date.now() + 60_000;
+  for (const measurement of measurements) {
+    while ((await measurement.count()) === 0) {
+      assert.ok(Date.now() < deadline, `the page has no ${measurement}`);
+      sendMessage("--wait --from hub --to alpha --payload text");
+    }
+  }
+  await saveScreenshot("overhead");
+});
+
 test("a four-hop journey counts down its window and ends with a proof", async () => {
   journeyId = sendMessage(
     "--from alpha --to rollup --channel payments --payload",
@@ -687,6 +711,8 @@ test("a dead replica, a dead ledger and a dead server are reported", async () =>
   await clickLink(/^Show all/);
   await waitForText("alpha/hub/inbox");
   await saveScreenshot("problems");
+  await clickLink("Overhead");
+  await waitForText(/no current records from .*gamma/);
   await page.goto("/ledger/gamma");
   await waitForText("The ledger does not answer");
   server.kill();

@@ -26,8 +26,9 @@ import {
 import { renderGraph } from "../graph";
 import { renderCondition, renderFindings } from "../problems";
 import { renderTable } from "../table";
-import type { Ledger, Link, Network } from "../types";
+import type { Ledger, Link, Network, Overhead } from "../types";
 import { buildUrl, getLedgerUrl } from "../urls";
+import { formatMeanOverhead } from "./overhead";
 
 const RANKING_LENGTH = 7;
 
@@ -43,10 +44,12 @@ export function showNetwork({ root, parameters, signal }: Page): void {
   const render = () => {
     patchContent(
       root,
-      renderResource(network, (value) => renderNetwork(value, hovered ?? selection, selection)),
+      renderResource(network, (value) => renderNetwork(value, overhead.error ? undefined : overhead.value, hovered ?? selection, selection)),
     );
   };
   const network = pollResource(() => fetchJson<Network>(buildUrl("api/network"), signal), signal, render);
+  const overheadUrl = buildUrl("api/overhead", { brief: "1" });
+  const overhead = pollResource(() => fetchJson<Overhead>(overheadUrl, signal), signal, render);
   const setHovered = (name: string | undefined) => {
     if (name === hovered) return;
     hovered = name;
@@ -77,7 +80,12 @@ export function showNetwork({ root, parameters, signal }: Page): void {
   render();
 }
 
-function renderNetwork(network: Network, focusName: string | undefined, selection: string | undefined): Child {
+function renderNetwork(
+  network: Network,
+  overhead: Overhead | undefined,
+  focusName: string | undefined,
+  selection: string | undefined,
+): Child {
   const { ledgers, links } = network;
   const focus = ledgers.find(({ name }) => name === focusName);
   const silentNames = ledgers.filter(({ error, loading }) => error ?? loading).map(({ name }) => name);
@@ -96,6 +104,7 @@ function renderNetwork(network: Network, focusName: string | undefined, selectio
       ["Links", formatCount(links.length / 2)],
       ["Sent", markPartial(formatTotalRate((ledger) => ledger.saved_rate))],
       ["Executed", markPartial(formatTotalRate((ledger) => ledger.executed_rate))],
+      ["Mean overhead", createElement("a", { href: buildUrl("overhead") }, formatMeanOverhead(overhead?.overhead))],
       ["Unsettled", markPartial(formatCount(sumBy(ledgers, (ledger) => ledger.unsettled)))],
       ["Backlog", markPartial(formatBytes(sumBy(ledgers, (ledger) => ledger.backlog_bytes)))],
     ),

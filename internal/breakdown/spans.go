@@ -26,6 +26,10 @@ type admission struct {
 	wait                  microseconds
 }
 
+func newAdmission(span stage.Span) admission {
+	return admission{span.Origin.EarliestAt, span.BlockTime, microseconds(span.Duration.Microseconds())}
+}
+
 func (a *admission) getAdmissionTime() time.Duration {
 	return toUnixTime(a.blockTime) - a.wait.toDuration()
 }
@@ -46,16 +50,20 @@ func NewLedgerSpans() *LedgerSpans {
 // AddSpans indexes spans.
 func (l *LedgerSpans) AddSpans(spans []stage.Span) {
 	for _, span := range spans {
-		duration := microseconds(span.Duration.Microseconds())
 		switch link := span.Origin.Link; {
 		case span.Stage == stage.BlockWait:
-			l.admissions[link] = append(l.admissions[link], admission{span.Origin.EarliestAt, span.BlockTime, duration})
+			l.admissions[link] = append(l.admissions[link], newAdmission(span))
 		case span.Stage >= stage.Commit && span.Stage <= stage.Signing:
 			block := l.blocks[span.BlockTime]
-			block[span.Stage-stage.Commit] = duration
+			block[span.Stage-stage.Commit] = microseconds(span.Duration.Microseconds())
 			l.blocks[span.BlockTime] = block
 		}
 	}
+}
+
+// isSigned reports whether the block with blockTime has its Signing span.
+func (l *LedgerSpans) isSigned(blockTime ir.Time) bool {
+	return l.blocks[blockTime][stage.Signing-stage.Commit] > 0
 }
 
 // sortAdmissions must precede findSubmission and findDelivery.

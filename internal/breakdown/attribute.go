@@ -92,23 +92,27 @@ func (a *attribution) attributeBlock(ledger *registry.Ledger, blockTime ir.Time,
 // attributeHop advances from the sender's block at sentAt to the receiver's block at receivedAt.
 func (a *attribution) attributeHop(link ir.LinkID, sentAt, receivedAt ir.Time) {
 	profile := a.registry.GetProfile(link)
-	sender, receiver, window := profile.From, profile.To, profile.Link.ChallengeWindow
-	delivery := a.getSpans(receiver).findDelivery(link, stage.NewOrigin(profile, sentAt).EarliestAt, receivedAt)
+	delivery := a.getSpans(profile.To).findDelivery(link, stage.NewOrigin(profile, sentAt).EarliestAt, receivedAt)
 	if delivery == nil {
-		a.skipDelay(sender.FinalityDelay + window)
-		a.endStage(stage.Unknown, sender, receiver, toUnixTime(receivedAt))
+		a.skipDelay(profile.From.FinalityDelay + profile.Link.ChallengeWindow)
+		a.endStage(stage.Unknown, profile.From, profile.To, toUnixTime(receivedAt))
 		return
 	}
-	relay := stage.Relay
+	a.attributeDelivery(profile, sentAt, delivery)
+	a.endStage(stage.Ordering, profile.To, nil, toUnixTime(receivedAt))
+}
+
+// attributeDelivery advances from the sender's block at sentAt to the receiver's block that has delivery.
+func (a *attribution) attributeDelivery(profile *registry.Profile, sentAt ir.Time, delivery *admission) {
+	sender, receiver, relay := profile.From, profile.To, stage.Relay
 	if !a.attributeBlock(sender, sentAt, stage.Signing) {
 		relay = stage.Unknown
-	} else if claimedAt := findClaimTime(a.claims[link], sentAt); claimedAt != 0 {
+	} else if claimedAt := findClaimTime(a.claims[profile.ID], sentAt); claimedAt != 0 {
 		a.endStage(stage.Claim, sender, receiver, toUnixTime(claimedAt))
 	}
-	a.skipDelay(window)
+	a.skipDelay(profile.Link.ChallengeWindow)
 	a.endStage(relay, sender, receiver, delivery.getAdmissionTime())
 	a.endStage(stage.BlockWait, receiver, nil, toUnixTime(delivery.blockTime))
-	a.endStage(stage.Ordering, receiver, nil, toUnixTime(receivedAt))
 }
 
 // findClaimTime returns the time of the block that claimed the checkpoint, or 0.

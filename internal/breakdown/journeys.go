@@ -1,5 +1,6 @@
 // Package breakdown attributes the overhead of a sample of messages to stages and ledgers. It joins the block
 // times in the event logs with the spans that the leaders recorded, so a message's stages add up to its overhead.
+// Monitor needs no event log: it summarizes the latest blocks and batches of a running network.
 package breakdown
 
 import (
