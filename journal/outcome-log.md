@@ -39,3 +39,16 @@ The first version set each wait's fallback timer once. Waits that had started be
 Recomputing the delay when the timer fires gave 1.1% and 1.2%.
 
 Woken waits read 256 statuses per request. The same request at the source took `messages --failed` for 100,000 messages from 19.6 s to 2.0 s.
+
+## The cost while unused
+
+The limit was 2% of the CPU at the peak for each of the outcome log, keys and consumer groups. We counted the samples with one of their functions on the stack, in two profiles of the reference network at 30,000 messages/s.
+The load generator uses none of the three.
+
+| Profile | Samples | Outcome log | Keys | Groups | Sum |
+|---|---|---|---|---|---|
+| 9a6fbb7e on 32 cores, `perf` of all processes, with the kernel | 33,104 | 45 | 2 | 2 | 0.15% |
+| 0238dcb1 on 32 machines of 2 cores, Go profiles of half the processes | 8,685 | 9 | 3 | 0 | 0.14% |
+
+The count omits the outcome log's share of the commits to disk, which no stack shows. That is 5 bytes per message and source replica, about 0.3% of the 11.6 KB that a message writes (calculated).
+It also omits checks that the compiler inlined into other functions in the first profile.

@@ -35,11 +35,11 @@ export function createLinearScale(maximum: number): Scale {
   return { ticks, getFraction: (milliseconds) => milliseconds / (stepCount * step) };
 }
 
-/** Returns a scale from 10 ms on. */
+/** Returns a scale from 1 ms on. */
 export function createLogarithmicScale(maximum: number): Scale {
-  const decadeCount = Math.max(Math.ceil(Math.log10(maximum / 10)), 1);
-  const ticks = Array.from({ length: decadeCount + 1 }, (_, index) => 10 ** (index + 1));
-  return { ticks, getFraction: (milliseconds) => Math.log10(Math.max(milliseconds / 10, 1)) / decadeCount };
+  const decadeCount = Math.max(Math.ceil(Math.log10(maximum)), 1);
+  const ticks = Array.from({ length: decadeCount + 1 }, (_, index) => 10 ** index);
+  return { ticks, getFraction: (milliseconds) => Math.log10(Math.max(milliseconds, 1)) / decadeCount };
 }
 
 /** Renders `columns`, which are sorted by time, on an axis that ends at `endTime`. */
