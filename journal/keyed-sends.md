@@ -32,3 +32,14 @@ The wrong guess was that Pebble's own filters make an absent key cheap. With two
 The filter in memory is built by a scan that advances with the keyed sends, so neither a start nor a ledger without keys pays for it.
 
 What remains is the compaction of random keys, and the tree of uncommitted pairs, at about a seventh of the event loop. Sorting those pairs only at a commit was not tried: it would add a sort for every workload that scans.
+
+## Ordered sends of the SDKs
+
+Three alternating runs on two ledgers of 4 replicas with a finality delay of 100 ms, at a load average of 45 on 32 cores. Seconds, without keys / with keys:
+
+| Sender | Messages | Seconds |
+|---|---|---|
+| Go `Producer`, 200 channels | 50,000 | 0.47 to 0.53 / 0.65 to 0.72 |
+| Go `Send`, 10,000 at a time | 50,000 | 1.13 to 1.15 / 1.47 to 1.63 |
+| TypeScript `sendBatch`, 8 channels | 64,000 | 2.08 to 2.34 / 2.41 to 3.03 |
+| TypeScript `send`, 200 channels | 2,000 | 2.17 to 2.79 / 1.92 to 3.12 |
