@@ -76,13 +76,15 @@ func (p *prober) sendSpentPermit(ctx context.Context, replica *registry.Process,
 	_, _ = p.sendRequest(ctx, http.MethodPost, replica, path)
 }
 
-// AnnounceSpentPermit lets the running replicas of restored, on original disks, install the revision of its incarnation.
-// The caller has spent that permit.
-func AnnounceSpentPermit(ctx context.Context, credentials *keys.Credentials, current *registry.Registry, restored *registry.Ledger) {
+// AnnounceSpentPermit lets the running replicas of restored install the revision of its incarnation, whose permit is
+// spent. With isConsumed, the caller has just spent it, and their leader may also run on copies.
+func AnnounceSpentPermit(
+	ctx context.Context, credentials *keys.Credentials, current *registry.Registry, restored *registry.Ledger, isConsumed bool,
+) {
 	var group sync.WaitGroup
 	for _, name := range current.GetValidators(restored.ID).Members {
 		group.Go(func() {
-			(&prober{credentials}).sendSpentPermit(ctx, current.GetProcess(name), restored.Incarnation, false)
+			(&prober{credentials}).sendSpentPermit(ctx, current.GetProcess(name), restored.Incarnation, isConsumed)
 		})
 	}
 	group.Wait()

@@ -40,6 +40,11 @@ func (d Directory) HasRestorePermit(ledger string, incarnation ir.Incarnation) b
 	return d.getRestorePermit(ledger, incarnation).isValid()
 }
 
+// IsRestorePermitSpent reports whether the permit of SaveRestorePermit is spent.
+func (d Directory) IsRestorePermitSpent(ledger string, incarnation ir.Incarnation) bool {
+	return d.getRestorePermit(ledger, incarnation).isSpent()
+}
+
 func getAppliedPath(file permit) string { return string(file) + ".applied" }
 
 // MarkRestoreApplied ends a spent permit, because the ledger has applied its revision. A ledger that lacks that revision

@@ -66,17 +66,18 @@ func (o *Operator) permitRestoredSequencer(ctx context.Context, restored []regis
 }
 
 // savePermits follows the commit of the revision that has restored, because until then another directory can restore
-// the same incarnation. The permit of a ledger that answers is spent from the start: that ledger runs on original
-// disks, and takes the revision from this change.
+// the same incarnation. The permit of a ledger that answers is spent from the start, and that ledger takes the revision
+// from this change. It may run on copies if it has stopped, so the first announcement releases them.
 func (o *Operator) savePermits(ctx context.Context, restored []registry.Ledger) error {
 	for _, record := range restored {
 		state := o.states[record.ID]
 		isSpent := state != nil && state.isReachable()
+		isConsumed := !o.Directory.IsRestorePermitSpent(record.Name, record.Incarnation)
 		if err := o.Directory.SaveRestorePermit(record.Name, record.Incarnation, isSpent); err != nil {
 			return err
 		}
 		if isSpent {
-			o.Ledgers.AnnounceSpentPermit(ctx, o.current, &record)
+			o.Ledgers.AnnounceSpentPermit(ctx, o.current, &record, isConsumed)
 		}
 	}
 	return nil

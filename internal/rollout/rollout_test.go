@@ -146,7 +146,8 @@ func (n *fakeNetwork) CheckListening(_ context.Context, process *registry.Proces
 	return nil
 }
 
-func (n *fakeNetwork) AnnounceSpentPermit(context.Context, *registry.Registry, *registry.Ledger) {}
+func (n *fakeNetwork) AnnounceSpentPermit(context.Context, *registry.Registry, *registry.Ledger, bool) {
+}
 
 func (n *fakeNetwork) CheckAuthority(context.Context, netdir.Directory, *registry.Registry) error {
 	return nil

@@ -196,3 +196,17 @@ func TestAppliedRestoreAdmitsItsRevisionNoSecondTime(t *testing.T) {
 		})
 	}
 }
+
+// A ledger that a witness has stopped answers the restore, although it runs on copies.
+func TestRestoreReleasesTheRunningCopiesOfAStoppedLedger(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.backUpDisks()
+	f.runCommand("send --from a --to b --payload lost --wait")
+	f.runCommand("send --from b --to a --payload lost --wait")
+	f.rollBackDisks()
+	f.startWaitingLedger("a")
+	f.waitForFinding("has stopped, because it lacks a block")
+	f.runCommand("ledger restore a")
+	f.requireNextID("a/b/inbox/10000000000001")
+}
