@@ -170,6 +170,7 @@ test("an unknown address has the explorer's frame and a way back", async () => {
 
 test("the overhead is unknown without traffic, and then measured by stage", async () => {
   const findStatistic = (name) => page.locator(".statistics div").filter({ hasText: name }).locator("dd");
+  await page.goto("/");
   await findStatistic("Mean overhead").getByRole("link", { name: "–" }).click();
   await waitForText("No traffic was measured.", findCard("Overhead over time"));
   assert.equal(await findStatistic("p99").textContent(), "–");
@@ -347,6 +348,19 @@ test("the theme follows the system until it is switched", async () => {
   assert.equal(await getBackground(), lightBackground);
 });
 
+// It precedes the faults of gamma->rollup. After those the source may withhold the delivery, and the cancellation decides.
+test("a cancellation keeps the countdown of the delivery", async () => {
+  const id = sendMessage("--from gamma --to rollup --payload text");
+  runCommand("cancel", id);
+  await page.goto(`/message/${id}`);
+  await waitForText("Latest", findCard("Attempts"));
+  assert.equal(await findCard("Journey").getByRole("timer").count(), 1);
+  await waitForText("First attempt, deliver");
+  await waitForText("still executes the message");
+  await saveScreenshot("cancelling");
+  await waitForText("Executed on");
+});
+
 test("forgeries stay one step away under a storm of repeats, with readable details", async () => {
   runCommand("chaos forge --path alpha,hub");
   const storm = spawn(HOPGATE_BINARY, "chaos storm --ledger hub --rate 300 --duration 3s".split(" "), {
@@ -445,18 +459,6 @@ test("what only a stopped ledger knows is unknown", async (context) => {
   await waitForText("No answer from bypass.");
   await waitForText("No match on the ledgers that answer.");
   assert.equal(await page.getByText("No channel is stalled or closed.").count(), 0);
-});
-
-test("a cancellation keeps the countdown of the delivery", async () => {
-  const id = sendMessage("--from gamma --to rollup --payload text");
-  runCommand("cancel", id);
-  await page.goto(`/message/${id}`);
-  await waitForText("Latest", findCard("Attempts"));
-  assert.equal(await findCard("Journey").getByRole("timer").count(), 1);
-  await waitForText("First attempt, deliver");
-  await waitForText("still executes the message");
-  await saveScreenshot("cancelling");
-  await waitForText("Executed on");
 });
 
 test("a source's proof gives way to the destination's, and a digest replaces the source", async (context) => {
