@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"testing"
 
+	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -30,6 +31,20 @@ func TestBacklogOfAnOutageWaitsAtItsSource(t *testing.T) {
 	expectEqual(t, "the execution count", report.Executed, report.Saved)
 	expectAtMost(t, "the count of probes", report.Retries, 60)
 	expectEqual(t, "the source's count of retries", f.countRetries(), report.Retries)
+}
+
+// The SDKs trace the first attempt of a status unless IsWithheld is set.
+func TestKnownIssueWithheldAttemptIsListedAsSent(t *testing.T) {
+	f := newTwinHubFixture(t)
+	f.GetLedger("bypass").IsDown, f.beta.IsDown = true, true
+	f.runLoad(100*ir.Second, 1, newSend(beta))
+	id := f.alpha.Send(1, newSend(beta))[0]
+	expectEqual(t, "the flag of a withheld message", f.getSourceStatus(id).IsWithheld, true)
+	expectEqual(t, "the error of the cancellation", f.alpha.Execute(&ir.Cancel{ID: id})[0].Err, nil)
+	f.Run(ir.Second)
+	status := f.getSourceStatus(id)
+	knownissue.Expect(t, !status.IsWithheld && status.Attempts[0].Number == 1,
+		"the status lists a first attempt that never left the source, without IsWithheld")
 }
 
 // The answer that refutes the reports takes two challenge windows.
