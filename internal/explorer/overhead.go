@@ -173,7 +173,7 @@ type overheadView struct {
 	// IsMeasuring is set until there is a second poll to compare with the first.
 	IsMeasuring bool              `json:"measuring,omitempty"`
 	Points      []overheadSummary `json:"points,omitempty"`
-	// Problems has the findings with one of loadCauses. OtherProblemCount counts the others that need attention.
+	// Problems has the first findings with one of loadCauses. OtherProblemCount counts the others that need attention.
 	Problems          []health.Finding `json:"problems,omitempty"`
 	OtherProblemCount int              `json:"other_problem_count"`
 	IsDiagnosing      bool             `json:"diagnosing,omitempty"`
@@ -194,7 +194,7 @@ func (s *server) getOverhead(r *http.Request) (any, error) {
 	}
 	view.Points, view.IsDiagnosing = history.points, current.view.IsDiagnosing
 	for _, finding := range current.problems {
-		if slices.Contains(loadCauses, finding.Cause) {
+		if slices.Contains(loadCauses, finding.Cause) && len(view.Problems) < maxFrontPageProblems {
 			view.Problems = append(view.Problems, finding)
 		} else if finding.Condition != health.OK {
 			view.OtherProblemCount++
