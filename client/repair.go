@@ -37,8 +37,8 @@ func (c *Client) AdvanceStream(ctx context.Context, source, destination, applica
 // Resolve settles a message that is blocked by BlockedByOperator with outcome, and so runs its outcome
 // callback. It needs an administrator, who must have found out whether the message executed.
 //
-// The destination must answer. If its history still has the decision, Resolve refuses an outcome that contradicts
-// it, and gives the callback the decision's result.
+// The destination must answer, unless it is retired. If its history still has the decision, Resolve refuses an outcome
+// that contradicts it, and gives the callback the decision's result.
 func (c *Client) Resolve(ctx context.Context, id ir.MessageID, outcome ir.Outcome) error {
 	if _, err := c.resolveMessageID(ctx, id); err != nil {
 		return err
@@ -71,9 +71,6 @@ func (c *Client) CheckResolution(ctx context.Context, id ir.MessageID, outcome i
 // matchDecision returns outcome with the result of the destination's decision of id, if there is one. It fails if
 // outcome contradicts that decision. The verdicts of messages that did not execute are interchangeable.
 func (c *Client) matchDecision(ctx context.Context, id ir.MessageID, outcome ir.Outcome) (ir.Outcome, error) {
-	if c.Registry().GetPhase(id.Destination) == registry.PhaseRetired { // It may never answer again.
-		return outcome, nil
-	}
 	query := messageQuery{id: id, text: c.FormatMessageID(id)}
 	sourceName, name := c.Registry().GetLedgerName(id.Source), c.Registry().GetLedgerName(id.Destination)
 	sourceRequest := &hopgatev1.GetSourceStatusRequest{Id: query.text}
@@ -84,6 +81,9 @@ func (c *Client) matchDecision(ctx context.Context, id ir.MessageID, outcome ir.
 	query.digest = source.GetStatus().GetDigest()
 	request := &hopgatev1.GetDestinationStatusRequest{Id: query.text, Digest: query.digest}
 	decision, err := readByName(ctx, c, name, service.GetDestinationStatus, request)
+	if err != nil && c.Registry().GetPhase(id.Destination) == registry.PhaseRetired { // It may never answer again.
+		return outcome, ctx.Err()
+	}
 	if err != nil || !query.hasDecided(decision) {
 		return outcome, err
 	}

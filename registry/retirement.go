@@ -111,16 +111,20 @@ func (r *Registry) GetPhase(ids ...ir.LedgerID) (phase Phase) {
 	return phase
 }
 
-// CheckActive fails with ir.CodeNoPath if one of the ledgers with ids takes no new messages.
+// CheckActive fails if one of the ledgers with ids takes no new messages: with ir.CodeNoPath while it may return to
+// service, and then with ir.CodeUnknownLedger, because a handler that waits for a path would wait forever.
 func (r *Registry) CheckActive(ids ...ir.LedgerID) *ir.Error {
-	for _, id := range ids {
-		switch r.GetPhase(id) {
-		case PhaseActive:
-		case PhaseRetired:
-			return ir.Errorf(ir.CodeNoPath, "ledger %s is retired", r.GetLedgerName(id))
-		default:
-			return ir.Errorf(ir.CodeNoPath, "ledger %s is being retired, and neither sends nor receives new messages", r.GetLedgerName(id))
-		}
+	phase := r.GetPhase(ids...)
+	if phase == PhaseActive {
+		return nil
 	}
-	return nil
+	name := r.GetLedgerName(ids[slices.IndexFunc(ids, func(id ir.LedgerID) bool { return r.GetPhase(id) == phase })])
+	if phase == PhaseRetired {
+		return ir.Errorf(ir.CodeUnknownLedger, "ledger %s is retired", name)
+	}
+	code := ir.CodeUnknownLedger
+	if phase == PhaseDraining {
+		code = ir.CodeNoPath
+	}
+	return ir.Errorf(code, "ledger %s is being retired, and neither sends nor receives new messages", name)
 }

@@ -58,8 +58,11 @@ func TestCancellingPhaseDecidesEveryMessageWithoutAPath(t *testing.T) {
 	f.expectVerdict(ir.VerdictCancelled, deferred[0], ordered[0], outbound[0], outbound[1], bulk[0], bulk[1099])
 	f.expectVerdict(ir.VerdictChannelClosed, ordered[1:]...)
 	earlyProof := f.Prove(bulk[0])
+	// After no_path, the callbacks of lending and governance would defer forever.
+	expectCode(t, f.hub.Execute(newSend(alpha))[0].Err, ir.CodeUnknownLedger)
 
 	f.setPhaseOfHub(registry.PhaseRetired)
+	expectCode(t, f.alpha.Execute(newSend(hub))[0].Err, ir.CodeUnknownLedger)
 	f.Verify(earlyProof)
 	for _, id := range []ir.MessageID{executed[0], deferred[0], outbound[0]} {
 		f.Verify(f.Prove(id))

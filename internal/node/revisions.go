@@ -9,6 +9,7 @@ import (
 	"github.com/fallowmere/hopgate/client"
 	"github.com/fallowmere/hopgate/internal/deploy"
 	"github.com/fallowmere/hopgate/internal/netdir"
+	"github.com/fallowmere/hopgate/internal/timeutil"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -18,6 +19,8 @@ const (
 	revisionFetchTimeout = time.Second
 	// maxAskedLedgerCount bounds the ledgers that a starting replica asks for revisions.
 	maxAskedLedgerCount = 4
+	// retiredFetchInterval is the time between two requests for revisions by a replica of a retired ledger.
+	retiredFetchInterval = 2 * time.Second
 )
 
 // completeRevisions gets the revisions that the host of a replica of the ledger id has missed. The replica must know of
@@ -26,14 +29,7 @@ const (
 func (n *node) completeRevisions(ctx context.Context, id ir.LedgerID, isGenesis bool) error {
 	known := n.newest.Load()
 	if _, gapErr := n.Directory.ApplyAllRevisions(known); gapErr != nil || !isGenesis {
-		sources := selectRevisionSources(known, id)
-		fetched := make([]*registry.Registry, len(sources))
-		var group sync.WaitGroup
-		for index, source := range sources {
-			group.Go(func() { fetched[index] = n.fetchRevisions(ctx, known, source) })
-		}
-		group.Wait()
-		for _, current := range fetched {
+		for _, current := range n.fetchRegistries(ctx, known, id) {
 			n.observeRegistry(current)
 		}
 		n.waitForSavedRevisions(ctx) // `up` reads them once the replica listens.
@@ -43,6 +39,30 @@ func (n *node) completeRevisions(ctx context.Context, id ir.LedgerID, isGenesis 
 		n.observeRegistry(current)
 	}
 	return err
+}
+
+// keepRevocationsCurrent fetches the revisions while the replica's ledger id is retired. Neither relayers nor registry
+// commands reach it then, and it would serve revoked clients and processes.
+func (n *node) keepRevocationsCurrent(ctx context.Context, id ir.LedgerID) {
+	for timeutil.Sleep(ctx, retiredFetchInterval) {
+		if known := n.newest.Load(); known.GetPhase(id) == registry.PhaseRetired {
+			for _, current := range n.fetchRegistries(ctx, known, id) {
+				n.runtime.Post(func() { n.observeRegistry(current) })
+			}
+		}
+	}
+}
+
+// fetchRegistries returns the result of fetchRevisions for each source of the ledger id.
+func (n *node) fetchRegistries(ctx context.Context, known *registry.Registry, id ir.LedgerID) []*registry.Registry {
+	sources := selectRevisionSources(known, id)
+	fetched := make([]*registry.Registry, len(sources))
+	var group sync.WaitGroup
+	for index, source := range sources {
+		group.Go(func() { fetched[index] = n.fetchRevisions(ctx, known, source) })
+	}
+	group.Wait()
+	return fetched
 }
 
 // selectRevisionSources returns the first other ledgers, of which the first that is not restored too orders a restore

@@ -137,7 +137,8 @@ func (o *Operator) drainLedger(ctx context.Context, id ir.LedgerID, options Reti
 		return err
 	}
 	left := o.waitForDrain(ctx, id, options.DrainTimeout)
-	if (options.CancelsPending || options.IsForced) && left.undecidedCount > 0 && o.current.GetPhase(id) == registry.PhaseDraining {
+	isCancellable := left.undecidedCount > 0 || left.callbackCount > 0 // A callback may wait for a path.
+	if (options.CancelsPending || options.IsForced) && isCancellable && o.current.GetPhase(id) == registry.PhaseDraining {
 		if err := o.enterPhase(ctx, id, registry.PhaseCancelling, "cancel the messages of ledger "+name); err != nil {
 			return err
 		}

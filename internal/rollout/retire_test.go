@@ -12,7 +12,8 @@ import (
 	"github.com/fallowmere/hopgate/registry"
 )
 
-// GetOverview gives a one unsettled message to each ledger whose phase is below n.settlingPhase.
+// GetOverview gives a one unsettled message to each ledger whose phase is below n.settlingPhase. With
+// n.hasDeferredCallbacks, each ledger has a callback that waits for a path.
 func (n *fakeNetwork) GetOverview(_ context.Context, _ *registry.Registry, name string) (*hopgatev1.GetOverviewResponse, error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -22,6 +23,9 @@ func (n *fakeNetwork) GetOverview(_ context.Context, _ *registry.Registry, name 
 		if name == "a" && ledger.Phase < n.settlingPhase {
 			overview.Streams = append(overview.Streams, &hopgatev1.Stream{Destination: ledger.Name, Unsettled: 1})
 		}
+	}
+	if n.hasDeferredCallbacks && current.GetLedgerByName(name).Phase < registry.PhaseCancelling {
+		overview.Applications = []*hopgatev1.ApplicationState{{DeferredCallbackCount: 1}}
 	}
 	return overview, nil
 }
@@ -88,6 +92,14 @@ func TestRetirementEndsOnlyWithoutUnsettledMessages(t *testing.T) {
 	}
 }
 
+func TestCancellingEndsCallbacksThatWaitForAPath(t *testing.T) {
+	n := newFakeNetwork(t, 0, "c")
+	n.hasDeferredCallbacks = true
+	requireCode(t, n.retire("b", Retirement{}), ir.CodeUnavailable)
+	requireNoError(t, n.retire("b", Retirement{CancelsPending: true}))
+	n.requirePhaseOfB("a", registry.PhaseRetired)
+}
+
 func TestLaterChangesIgnoreARetiredLedger(t *testing.T) {
 	n := newFakeNetwork(t, 0, "c")
 	n.isDown["b"] = true
@@ -100,7 +112,7 @@ func TestLaterChangesIgnoreARetiredLedger(t *testing.T) {
 	}
 	_, err := n.runChange(func(o *Operator) error { return o.checkRulesSupport(t.Context(), registry.RulesVersion, nil) })
 	requireNoError(t, err)
-	requireCode(t, n.addLink("b", "c"), ir.CodeNoPath)
+	requireCode(t, n.addLink("b", "c"), ir.CodeUnknownLedger)
 
 	n.isDown["b"] = false
 	requireNoError(t, n.retire("b", Retirement{}))

@@ -38,7 +38,8 @@ type fakeNetwork struct {
 	agentRegistry     *registry.Registry
 	agentRulesVersion uint32
 	// settlingPhase is the phase from which a ledger has no unsettled message.
-	settlingPhase registry.Phase
+	settlingPhase        registry.Phase
+	hasDeferredCallbacks bool
 	// stoppedLedger has evidence of a rollback.
 	stoppedLedger string
 	// areAddedProcessesListening is the result of CheckListening for added processes, and for all while a is down.

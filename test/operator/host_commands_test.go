@@ -137,3 +137,33 @@ func TestRetiredLedgerKeepsItsProofsAndIsIgnored(t *testing.T) {
 		t.Errorf("the report names b-r1:\n%s", report)
 	}
 }
+
+func TestRunningRetiredLedgerChecksResolutionsAndLearnsRevocations(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Options{Topology: pairTopology})
+	network.MustRun("client", "add", "shop")
+	network.MustRun("link", "pause", "a", "b")
+	var ids []string
+	for range 2 {
+		ids = append(ids, strings.TrimSpace(network.MustRun("send", "--from", "a", "--to", "b", "--payload", "x")))
+	}
+	network.MustRun("ledger", "pause", "a") // It takes no acknowledgement.
+	network.MustRun("link", "resume", "a", "b")
+	for _, id := range ids {
+		network.MustRun("status", id, "--wait")
+	}
+	network.MustRun("down", "b")
+	network.MustRun("ledger", "retire", "b", "--force")
+	network.MustRun("ledger", "resume", "a")
+	network.MustRun("resolve", ids[0], "--as", "executed")
+
+	network.MustRun("up", "b")
+	network.MustRun("ledger", "retire", "b")
+	network.MustRun("--client", "shop", "inbox", "--ledger", "b")
+	requireFailure(t, network.Run("resolve", ids[1], "--as", "failed"), "as executed, so it cannot be resolved as cancelled")
+	network.MustRun("resolve", ids[1], "--as", "executed")
+	network.MustRun("client", "revoke", "shop")
+	testnet.WaitUntil(t, "the refusal of shop by b", func() bool {
+		return strings.Contains(network.Run("--client", "shop", "inbox", "--ledger", "b").Stderr, "is revoked")
+	})
+}
