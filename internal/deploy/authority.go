@@ -47,7 +47,7 @@ func RotateAuthority(ctx context.Context, directory netdir.Directory) (int, erro
 
 // checkStopped fails if a process runs from directory, or listens at its address.
 func checkStopped(ctx context.Context, directory netdir.Directory, current *registry.Registry) error {
-	return forEach(current.Records().Processes, func(process registry.Process) error {
+	return forEach(current.GetAllRecords().Processes, func(process registry.Process) error {
 		state, err := directory.GetProcessState(process.Name)
 		if err == nil && (state.PID != 0 || CheckListening(ctx, &process) == nil) {
 			return ir.Errorf(ir.CodeInvalidArgument, "%s is running at %s, and would keep trusting the old authority; "+

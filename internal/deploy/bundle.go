@@ -73,16 +73,21 @@ type Bundler struct {
 
 	source  netdir.Directory
 	current *registry.Registry
+	// replicaLedgers is the result of netdir.MapReplicasToLedgers.
+	replicaLedgers map[string]*registry.Ledger
 }
 
 // NewBundler reads the network in source.
 func NewBundler(source netdir.Directory) (*Bundler, error) {
 	current, err := source.LoadRegistry()
-	return &Bundler{Logf: func(string, ...any) {}, source: source, current: current}, err
+	if err != nil {
+		return nil, err
+	}
+	return &Bundler{Logf: func(string, ...any) {}, source: source, current: current, replicaLedgers: netdir.MapReplicasToLedgers(current)}, nil
 }
 
 // ListHosts returns the names of the hosts that have processes.
-func (b *Bundler) ListHosts() []string { return listHosts(b.current.Records().Processes) }
+func (b *Bundler) ListHosts() []string { return listHosts(b.current.GetAllRecords().Processes) }
 
 func listHosts(processes []registry.Process) (hosts []string) {
 	isListed := map[string]bool{}
@@ -180,7 +185,9 @@ func (b *Bundler) writeHostFiles(
 	}
 	var dependencies strings.Builder
 	for _, process := range processes {
-		fmt.Fprintf(&dependencies, "Wants=hopgate@%s.service\n", process.Name)
+		if ledger := b.replicaLedgers[process.Name]; ledger == nil || ledger.Phase != registry.PhaseRetired {
+			fmt.Fprintf(&dependencies, "Wants=hopgate@%s.service\n", process.Name)
+		}
 	}
 	service := fmt.Appendf(nil, serviceUnit, options.InstallExecutable, options.InstallDirectory)
 	target := fmt.Appendf(nil, targetUnit, host, &dependencies)
@@ -216,7 +223,7 @@ func (b *Bundler) checkSigningKeys(processes []registry.Process, isAllowed bool)
 // listProcesses returns the processes of host whose keys the source has, except those that run from the source
 // beside a bundle. It fails for a revoked certificate, which would overwrite the valid one on the host.
 func (b *Bundler) listProcesses(residency *netdir.Residency, host string) (processes []registry.Process, err error) {
-	for _, process := range b.current.Records().Processes {
+	for _, process := range b.current.GetAllRecords().Processes {
 		if process.Host != host || !b.source.HasProcessKeys(process.Name) {
 			continue
 		}

@@ -34,7 +34,7 @@ func RenewCertificates(directory netdir.Directory, names []string, validity time
 		Name: netdir.OperatorTool,
 		Kind: keys.KindProcess,
 	}, directory.GetProcessDirectory(netdir.OperatorTool), ""}}
-	for _, process := range current.Records().Processes {
+	for _, process := range current.GetAllRecords().Processes {
 		holders = append(holders, certificateHolder{
 			identity:  netdir.GetProcessIdentity(&process),
 			directory: directory.GetProcessDirectory(process.Name),
@@ -66,7 +66,7 @@ func RenewCertificates(directory netdir.Directory, names []string, validity time
 // ReissueRevokedCertificates replaces the certificates of processes that current has revoked, as a copy of the
 // operator's directory has them after another copy made the revocation. It returns the processes' names.
 func ReissueRevokedCertificates(directory netdir.Directory, current *registry.Registry) (names []string, err error) {
-	for _, process := range current.Records().Processes {
+	for _, process := range current.GetAllRecords().Processes {
 		if process.Generation == 0 {
 			continue
 		}

@@ -41,7 +41,7 @@ func InspectHostLoss(
 	ctx context.Context, credentials *keys.Credentials, current *registry.Registry, hosts []string,
 ) (*HostLoss, error) {
 	l := &HostLoss{probe: &prober{credentials}, current: current, hosts: hosts}
-	if err := forEach(current.Records().Processes, func(process registry.Process) error {
+	if err := forEach(current.GetAllRecords().Processes, func(process registry.Process) error {
 		if slices.Contains(hosts, process.Host) && l.probe.isAnswering(ctx, &process) {
 			return ir.Errorf(ir.CodeInvalidArgument, "%s still runs on host %s; stop that host permanently first, with "+
 				"`hopgate down --host %[2]s` there, or by disabling its units", process.Name, process.Host)

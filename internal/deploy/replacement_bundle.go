@@ -35,7 +35,8 @@ func EnsureHostBundle(source netdir.Directory, host string, output netdir.Direct
 
 // hasCurrentKeys reports whether bundle can start every process of the last of hosts, and the others have none.
 func hasCurrentKeys(current *registry.Registry, bundle netdir.Directory, hosts ...string) bool {
-	return bundle.HasNetwork() && !bundle.IsOperator() && !slices.ContainsFunc(current.Records().Processes, func(process registry.Process) bool {
+	processes := current.GetAllRecords().Processes
+	return bundle.HasNetwork() && !bundle.IsOperator() && !slices.ContainsFunc(processes, func(process registry.Process) bool {
 		if process.Host != hosts[len(hosts)-1] {
 			return slices.Contains(hosts, process.Host)
 		}

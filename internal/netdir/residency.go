@@ -80,7 +80,7 @@ func (d Directory) LoadResidency(current *registry.Registry) (*Residency, error)
 	if !d.IsOperator() {
 		return r, nil
 	}
-	for _, process := range current.Records().Processes {
+	for _, process := range current.GetAllRecords().Processes {
 		if _, isLoaded := r.unbundledHosts[process.Host]; !isLoaded {
 			state, err := d.loadHostState(process.Host, r.genesis)
 			if err != nil {

@@ -113,7 +113,7 @@ func listHostsAt(current *registry.Registry, address string) (names []string) {
 }
 
 func hasProcesses(current *registry.Registry, host string) bool {
-	return slices.ContainsFunc(current.Records().Processes, func(p registry.Process) bool { return p.Host == host })
+	return slices.ContainsFunc(current.GetAllRecords().Processes, func(p registry.Process) bool { return p.Host == host })
 }
 
 // resolveTarget takes the default address of a host without processes from the hosts file. It fails if

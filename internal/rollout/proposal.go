@@ -132,7 +132,11 @@ func (o *Operator) checkResumedReplacements(ctx context.Context, revision *regis
 		check = o.checkReplaceable
 	}
 	for _, moved := range netdir.ListReplacedReplicas(&revision.Records) {
-		cause := check(ctx, netdir.MapReplicasToLedgers(o.current)[moved.Name], moved)
+		ledger := netdir.MapReplicasToLedgers(o.current)[moved.Name]
+		if ledger.Phase == registry.PhaseRetired { // It need not run.
+			continue
+		}
+		cause := check(ctx, ledger, moved)
 		if cause == nil || ctx.Err() != nil {
 			continue
 		}

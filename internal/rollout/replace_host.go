@@ -116,7 +116,7 @@ func (o *Operator) planMoves(replacement *HostReplacement) (moved []registry.Pro
 		}
 	}
 	replacement.New.Address = target.Address
-	for _, process := range o.current.Records().Processes {
+	for _, process := range o.current.GetAllRecords().Processes {
 		if process.Host != replacement.Old {
 			continue
 		}

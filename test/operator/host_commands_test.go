@@ -2,6 +2,7 @@ package operator_test
 
 import (
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -23,11 +24,11 @@ func (d *deployment) replaceHost(old, name string) {
 }
 
 // startHostsConcurrently runs `up` on every host at once, because each waits some seconds for a quorum.
-func (d *deployment) startHostsConcurrently() {
+func (d *deployment) startHostsConcurrently(names ...string) {
 	var group sync.WaitGroup
 	for name, host := range d.hosts {
 		group.Go(func() {
-			if result := host.Run("up"); result.ExitCode != 0 {
+			if result := host.Run(append([]string{"up"}, names...)...); result.ExitCode != 0 {
 				d.t.Errorf("`up` on %s gives %+v", name, result)
 			}
 		})
@@ -166,4 +167,29 @@ func TestRunningRetiredLedgerChecksResolutionsAndLearnsRevocations(t *testing.T)
 	testnet.WaitUntil(t, "the refusal of shop by b", func() bool {
 		return strings.Contains(network.Run("--client", "shop", "inbox", "--ledger", "b").Stderr, "is revoked")
 	})
+}
+
+func TestRetiredLedgerServesProofsAfterAHostReplacement(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t)
+	id := d.sendMessage()
+	d.MustRun("ledger", "retire", "b")
+	d.MustRun("certificate", "renew", "b-r2")
+	d.runOnHosts("down", "b")
+	old := d.LoadRegistry().GetProcess("b-r1").Host
+	d.hosts[old].MustRun("down")
+	spare := testnet.New(t, "")
+	d.MustRun("host", "replace", old, "spare", "--address", "127.0.0.1", "--output", string(spare.Directory))
+	d.hosts[old] = spare
+	if generation := d.LoadRegistry().GetGeneration("b-r1"); generation == 0 {
+		t.Error("b-r1 has generation 0, expected the revocation of the old host's certificate")
+	}
+	spare.MustRun("up")
+	target, err := os.ReadFile(filepath.Join(string(spare.Directory), "systemd", "hopgate.target"))
+	d.RequireNoError(err)
+	if strings.Contains(string(target), "b-r1") {
+		t.Errorf("the target starts the retired b-r1:\n%s", target)
+	}
+	d.startHostsConcurrently("b")
+	d.MustRun("proof", id)
 }
