@@ -32,6 +32,8 @@ const (
 	stallTimeout  = 15 * time.Second
 	reportTimeout = 2 * time.Second
 	maxErrorSize  = 1024
+	// maxUnsyncedBytes bounds each sync of the output, behind which the logs of replicas on the same disk wait.
+	maxUnsyncedBytes = 2 << 20
 )
 
 // Request is the parameters of Take.
@@ -176,11 +178,25 @@ func (r *Request) download(ctx context.Context, source string, output *os.File) 
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}
 	defer body.Close()
-	file, err := readContents(ctx, io.TeeReader(stallReader{body, timer}, output), newStreamChecker, r.OnProgress)
+	file, err := readContents(ctx, io.TeeReader(stallReader{body, timer}, &syncingWriter{file: output}), newStreamChecker, r.OnProgress)
 	if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}
 	return file, nil
+}
+
+// syncingWriter syncs file after every maxUnsyncedBytes.
+type syncingWriter struct {
+	file          *os.File
+	unsyncedBytes int
+}
+
+func (w *syncingWriter) Write(data []byte) (int, error) {
+	count, err := w.file.Write(data)
+	if w.unsyncedBytes += count; err == nil && w.unsyncedBytes >= maxUnsyncedBytes {
+		w.unsyncedBytes, err = 0, w.file.Sync()
+	}
+	return count, err
 }
 
 // stallReader lets timer expire if a read blocks for stallTimeout.
