@@ -23,14 +23,17 @@ import (
 	"github.com/fallowmere/hopgate/internal/keys"
 	"github.com/fallowmere/hopgate/internal/ledger"
 	"github.com/fallowmere/hopgate/internal/netdir"
+	"github.com/fallowmere/hopgate/internal/timeutil"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
 
 const (
 	// stallTimeout ends the transfer from a replica that has sent nothing for that long.
-	stallTimeout  = 15 * time.Second
-	reportTimeout = 2 * time.Second
+	stallTimeout = 15 * time.Second
+	// sourceTimeout covers an election, and replicas that answer late.
+	sourceTimeout = 5 * time.Second
+	reportTimeout = 10 * time.Second
 	maxErrorSize  = 1024
 	// maxUnsyncedBytes bounds each sync of the output, behind which the logs of replicas on the same disk wait.
 	maxUnsyncedBytes = 2 << 20
@@ -67,6 +70,18 @@ func (r *Request) Plan(ctx context.Context) (sources []string, err error) {
 	if err := checkOutput(r.OutputPath, r.Registry.Network(), id); err != nil {
 		return nil, err
 	}
+	for deadline := time.Now().Add(sourceTimeout); time.Now().Before(deadline); {
+		if sources = r.listSources(ctx, id); len(sources) > 0 {
+			return sources, nil
+		}
+		if !timeutil.Sleep(ctx, servicePollInterval) {
+			return nil, ctx.Err()
+		}
+	}
+	return nil, ir.Errorf(ir.CodeUnavailable, "%s does not serve this client; check `hopgate health`", cmp.Or(r.Replica, r.Ledger))
+}
+
+func (r *Request) listSources(ctx context.Context, id ir.LedgerID) (sources []string) {
 	statuses := deploy.ListReplicaStatuses(ctx, r.getCredentials(), r.Registry, id)
 	slices.SortFunc(statuses, func(a, b netdir.ReplicaStatus) int { return cmp.Compare(b.Name, a.Name) })
 	for _, role := range []ledger.Role{ledger.RoleFollower, ledger.RoleLeader} {
@@ -76,10 +91,7 @@ func (r *Request) Plan(ctx context.Context) (sources []string, err error) {
 			}
 		}
 	}
-	if len(sources) == 0 {
-		return nil, ir.Errorf(ir.CodeUnavailable, "%s does not serve this client; check `hopgate health`", cmp.Or(r.Replica, r.Ledger))
-	}
-	return sources, nil
+	return sources
 }
 
 func (r *Request) getCredentials() *keys.Credentials { return r.Client.Credentials }
