@@ -133,6 +133,18 @@ func TestListNamesThePredecessor(t *testing.T) {
 	}
 }
 
+func TestListShowsAWithheldMessageAtItsSource(t *testing.T) {
+	sdk := startPendingMessage(t, "", func(m *pendingMessage) {
+		m.destination.Reset()
+		m.source.Withheld = true
+	})
+	listed, _, err := sdk.ReadUnsettledPage(t.Context(), client.MessageFilter{Source: "A"}, nil, 10)
+	mustSucceed(t, err)
+	if status := listed[0]; status.At != "A" || status.Hops[0].Passed || !strings.Contains(status.Reason, "holds it back") {
+		t.Errorf("the list has %+v, expected a withheld message at A", status)
+	}
+}
+
 func TestDecisionThatTheDestinationLostIsAnUnknownOutcome(t *testing.T) {
 	sdk := startPendingMessage(t, "", func(m *pendingMessage) {
 		m.destination = &hopgatev1.GetDestinationStatusResponse{Verdict: ir.VerdictUnknown.String()}

@@ -24,9 +24,6 @@ func (c *Client) locate(ctx context.Context, source *hopgatev1.SourceStatus, arr
 	if len(source.Attempts) > 0 {
 		c.walkAttempts(ctx, status, source, arrivals)
 	}
-	if source.Withheld && len(status.Hops) > 0 {
-		status.explainWithheld()
-	}
 	status.explainOverdue(source, time.Now())
 	return status
 }
@@ -114,6 +111,9 @@ func (s *Status) markLate() {
 // and prefixes Reason.
 func (s *Status) explainOverdue(source *hopgatev1.SourceStatus, now time.Time) {
 	hasPassed := func(at time.Time) bool { return !at.IsZero() && now.After(at) }
+	if source.Withheld && len(s.Hops) > 0 {
+		s.explainWithheld()
+	}
 	if !hasPassed(s.Deadline) && source.ChannelClosedBy == "" {
 		s.explainOtherAttempts()
 	}

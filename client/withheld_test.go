@@ -13,7 +13,6 @@ import (
 func TestWithheldMessageIsAtItsSource(t *testing.T) {
 	for traced, expected := range map[Blocker]Blocker{BlockedByFinality: BlockedByRetry, BlockedByUnreachable: BlockedByUnreachable} {
 		status := &Status{At: "hub", BlockedBy: traced, Reason: "the trace", Hops: []Hop{{Link: Link{From: "alpha"}, Passed: true}, {}}}
-		status.explainWithheld()
 		status.explainOverdue(&hopgatev1.SourceStatus{Withheld: true, OverdueAt: timestamppb.New(time.Unix(1, 0))}, time.Unix(2, 0))
 		if status.At != "alpha" || status.Hops[0].Passed || status.BlockedBy != expected || !status.Late ||
 			!strings.HasPrefix(status.Reason, "the source holds it back") || strings.Contains(status.Reason, "the trace") != (traced == expected) {

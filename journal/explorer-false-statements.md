@@ -24,5 +24,5 @@
 ## Open: a withheld first attempt
 
 `TestBrowser` failed once: a message that was cancelled right after `link resume` ended as `cancelled`, although its page had counted down to the delivery. The source still took the link for stopped, and had withheld the first attempt.
-The verdict was right, and the page was not. The source reports `withheld` only while there is no later attempt, and stores no record that the first one was never sent. A fix needs that record (`WithheldAttemptIsListedAsSent`).
+The verdict was right, and the page was not. The source reported `withheld` only while there was no later attempt, and stored no record that the first one was never sent. It [now does](promise-check-overload.md).
 The browser case is about a delivery that is under way, so it now runs before the link's first fault, with the same assertions.

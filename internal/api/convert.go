@@ -103,10 +103,14 @@ func (c converter) convertSourceStatus(status inspect.SourceStatus) *hopgatev1.S
 	if status.ChannelClosedBy > 0 {
 		closedBy = c.FormatMessageID(ir.MessageID{Stream: status.Header.ID.Stream, Sequence: status.ChannelClosedBy})
 	}
+	attempts := convertAll(status.Attempts, c.convertAttempt)
+	if status.IsFirstUnsent { // A client follows the first attempt only if that is expected to arrive.
+		attempts[0].ExpectedBy = nil
+	}
 	return &hopgatev1.SourceStatus{
 		Id:         id,
 		Header:     convertHeader(&status.Header, status.PayloadSize),
-		Attempts:   convertAll(status.Attempts, c.convertAttempt),
+		Attempts:   attempts,
 		Cancelling: status.Cancelling,
 		ExpectedBy: convertTime(status.ExpectedBy),
 		SettleBy:   convertTime(status.SettleBy),

@@ -185,3 +185,19 @@ func TestFailedLoadIsRetriedOnTheActor(t *testing.T) {
 		t.Errorf("the response is %v with the error %v, expected unavailable", response, err)
 	}
 }
+
+// Both SDKs follow a first attempt only if it has expected_by.
+func TestUnsentFirstAttemptHasNoExpectedTime(t *testing.T) {
+	f := newReadFixture(t)
+	source, destination := f.network.GetLedger("A"), f.network.GetLedger("B")
+	status, err := source.GetSourceStatus(source.Send(1, &ir.Send{Destination: destination.ID, Application: inbox.Name})[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, status.IsFirstUnsent = range []bool{false, true} {
+		first := converter{f.network.Registry}.convertSourceStatus(status).Attempts[0]
+		if (first.ExpectedBy == nil) != status.IsFirstUnsent {
+			t.Errorf("with IsFirstUnsent %t, expected_by is %v", status.IsFirstUnsent, first.ExpectedBy)
+		}
+	}
+}

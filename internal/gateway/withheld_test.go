@@ -3,7 +3,6 @@ package gateway_test
 import (
 	"testing"
 
-	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -31,20 +30,6 @@ func TestBacklogOfAnOutageWaitsAtItsSource(t *testing.T) {
 	expectEqual(t, "the execution count", report.Executed, report.Saved)
 	expectAtMost(t, "the count of probes", report.Retries, 60)
 	expectEqual(t, "the source's count of retries", f.countRetries(), report.Retries)
-}
-
-// The SDKs trace the first attempt of a status unless IsWithheld is set.
-func TestKnownIssueWithheldAttemptIsListedAsSent(t *testing.T) {
-	f := newTwinHubFixture(t)
-	f.GetLedger("bypass").IsDown, f.beta.IsDown = true, true
-	f.runLoad(100*ir.Second, 1, newSend(beta))
-	id := f.alpha.Send(1, newSend(beta))[0]
-	expectEqual(t, "the flag of a withheld message", f.getSourceStatus(id).IsWithheld, true)
-	expectEqual(t, "the error of the cancellation", f.alpha.Execute(&ir.Cancel{ID: id})[0].Err, nil)
-	f.Run(ir.Second)
-	status := f.getSourceStatus(id)
-	knownissue.Expect(t, !status.IsWithheld && status.Attempts[0].Number == 1,
-		"the status lists a first attempt that never left the source, without IsWithheld")
 }
 
 // The answer that refutes the reports takes two challenge windows.
@@ -83,4 +68,25 @@ func TestHubThatStopsAgainAndAgainCausesOneRoundOfResends(t *testing.T) {
 		}
 	}
 	expectAtMost(t, "the retry count after each link's first stop", f.Finish(ir.Minute).Retries-firstCount, 20)
+}
+
+// A client traces an attempt by the height of its block, which would lead it to a batch without the message.
+func TestStatusMarksAFirstAttemptThatWasNeverSent(t *testing.T) {
+	f := newTwinHubFixture(t)
+	sent := f.alpha.Send(1, newSend(beta))[0]
+	expectEqual(t, "IsFirstUnsent before the outage", f.getSourceStatus(sent).IsFirstUnsent, false)
+	f.GetLedger("bypass").IsDown, f.beta.IsDown = true, true
+	f.runLoad(100*ir.Second, 1, newSend(beta))
+	cancelled := f.alpha.Send(1, newSend(beta))[0]
+	expired := f.alpha.Send(40, newTimedSend("", 10*ir.Second))
+	expectEqual(t, "the error of the cancellation", f.alpha.Execute(&ir.Cancel{ID: cancelled})[0].Err, nil)
+	f.Run(11 * ir.Second)
+
+	status := f.getSourceStatus(cancelled)
+	expectEqual(t, "the attempt count after a cancellation", len(status.Attempts), 2)
+	expectEqual(t, "IsFirstUnsent after a cancellation", status.IsFirstUnsent, true)
+	expectEqual(t, "IsWithheld after a cancellation", status.IsWithheld, false)
+	status = f.getSourceStatus(expired[len(expired)-1])
+	expectEqual(t, "the attempt count after the deadline", len(status.Attempts), 1)
+	expectEqual(t, "IsWithheld after the deadline", status.IsWithheld, true)
 }

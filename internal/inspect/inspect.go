@@ -166,9 +166,9 @@ type SourceStatus struct {
 	NeedsResolution, IsResolved bool
 	// IsDeferred is set once the destination has reported the message, or one before it on its channel, as deferred.
 	IsDeferred bool
-	// IsWithheld is set while the first attempt has not been put on its link, and there is no later one.
-	IsWithheld bool
-	Cursor     UnsettledCursor
+	// IsFirstUnsent is set if the first attempt was not put on its link, and IsWithheld while there is no later one either.
+	IsFirstUnsent, IsWithheld bool
+	Cursor                    UnsettledCursor
 	// Attempts holds the first attempt and, if there is a later one, the last.
 	Attempts    []AttemptStatus
 	PayloadSize int

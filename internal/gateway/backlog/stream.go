@@ -23,6 +23,8 @@ type SavedStream struct {
 	LastAttemptNumber uint64
 	// Cancelled and Requested hold the unsettled messages that a client cancelled, or made an attempt of.
 	Cancelled, Requested seqset.Set
+	// FirstUnsent holds the unsettled messages whose first attempt entered no outbox.
+	FirstUnsent seqset.Set `json:",omitzero"`
 	// DeferredCount is the number of acknowledgements that wait for the settlement budget.
 	DeferredCount int `json:",omitempty"`
 	// IsSpilling is set while ReleaseSettled has work left.
@@ -64,6 +66,7 @@ func (s *SavedStream) AppendMessage(message *Message, floor ir.Duration) {
 // Settle records the verdict of an unsettled message. ReleaseSettled frees its record.
 func (s *SavedStream) Settle(sequence uint64, verdict ir.Verdict) {
 	s.Settled.Add(sequence, verdict)
+	s.FirstUnsent.Remove(sequence)
 	if s.Cancelled.CheckedRemove(sequence) && s.block.HasRulesV4() {
 		s.block.Store.Delete(persist.GetMessageKey(persist.PrefixCancellation, s.Stream, sequence))
 	}

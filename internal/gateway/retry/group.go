@@ -164,12 +164,6 @@ func (s *Scheduler) SuspendMessage(stream *Stream, group *Group, sequence uint64
 	s.openOwnerGroup(stream, &group.Key, false).Unsettled.Add(sequence)
 }
 
-// IsWithheld reports whether sequence waits for its first attempt to be put on a link.
-func (group *Group) IsWithheld(sequence uint64) bool {
-	f := group.findFlight(sequence)
-	return f != nil && f.State == stateWithheld
-}
-
 // GetLastAttempt returns the last attempt of message that was not requested. Its number, height and time may be those
 // of a later attempt in the same flight.
 func (group *Group) GetLastAttempt(message *backlog.Message) inspect.AttemptStatus {

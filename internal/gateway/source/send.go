@@ -167,6 +167,8 @@ func (s *Source) makeFirstAttempt(send *plannedSend, isSent bool) {
 	packet := stream.NewPacket(message, send.payloadHash, message.First)
 	if isSent {
 		s.links.EnqueueOwnedPacket(packet, group.Owner)
+	} else {
+		stream.FirstUnsent.Add(message.Sequence)
 	}
 	send.digest = packet.Digest
 	s.recordSent(stream, message.Sequence, packet.Digest)

@@ -44,7 +44,8 @@ func (s *Source) describeUnsettled(stream *outStream, group group, sequence uint
 	if requested := stream.LoadRequestedAttempt(sequence); requested.Time >= last.Time {
 		last = requested
 	}
-	status.IsWithheld = last.Number == 1 && group.current != nil && group.current.IsWithheld(sequence)
+	status.IsFirstUnsent = stream.FirstUnsent.Contains(sequence)
+	status.IsWithheld = status.IsFirstUnsent && last.Number == 1
 	if last.Number > 1 {
 		last.Kind = stream.GetPastAttemptKind(sequence, last)
 		status.Attempts = append(status.Attempts, last)

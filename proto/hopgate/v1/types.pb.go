@@ -270,7 +270,7 @@ type Attempt struct {
 	// The source's block that made the attempt. Only the source sets height and time.
 	Height uint64                 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
 	Time   *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=time,proto3" json:"time,omitempty"`
-	// When this attempt's outcome is final if nothing fails. Only the source sets it.
+	// When this attempt's outcome is final if nothing fails. Only the source sets it, and not for a withheld attempt.
 	ExpectedBy    *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=expected_by,json=expectedBy,proto3" json:"expected_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

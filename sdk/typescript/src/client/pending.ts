@@ -108,14 +108,14 @@ export async function explainPending(
     onPath.reason = `${onPath.reason ?? ""}; a cancellation is requested, but a delivery that arrives before it still executes the message`;
   }
   if (source.noPath) return addCause("no_path", `the source has no path for another attempt: ${source.noPath}`);
+  if (source.deferred && !isPathFault) {
+    const reason = "the destination's application has deferred it, and the source retries; `hopgate health` shows why";
+    return { late: true, blockedBy: "application", reason };
+  }
   if (source.withheld) {
     // The trace has followed a batch without the message, and shows only a fault of the path.
     const cause = "the source holds it back behind a stopped link, a backlog or an earlier message of its channel";
     return isPathFault ? addCause(onPath.blockedBy, cause) : { late: true, blockedBy: "retry", reason: cause };
-  }
-  if (source.deferred && !isPathFault) {
-    const reason = "the destination's application has deferred it, and the source retries; `hopgate health` shows why";
-    return { late: true, blockedBy: "application", reason };
   }
   if (!isOverdue) return { ...onPath, late: onPath.late ?? isPathFault };
   const keepsBlocker = isPathFault || onPath.blockedBy === "challenge_window";
