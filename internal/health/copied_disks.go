@@ -12,6 +12,11 @@ func (d *diagnosis) awaitsRestore(record *registry.Ledger) bool {
 	return slices.ContainsFunc(d.listBlockers(record), ledger.Blocker.AwaitsRestore)
 }
 
+func newUnusedPermitProblem(name string, restored []string) *Problem {
+	return newProblem(CauseRestorePending, "%s was restored on other hosts, and waits for this directory's permit", name).
+		setRemedy("run %s", "ledger finish-restore "+strings.Join(restored, " "))
+}
+
 // explainCopiedDisks returns the problem of a ledger that awaits a restore or its permit. All such ledgers need one restore,
 // because none of them takes the revision of another's.
 func (d *diagnosis) explainCopiedDisks(record *registry.Ledger) *Problem {
@@ -26,8 +31,7 @@ func (d *diagnosis) explainCopiedDisks(record *registry.Ledger) *Problem {
 		}
 	}
 	if slices.Contains(restored, record.Name) {
-		return newProblem(CauseRestorePending, "%s was restored on other hosts, and waits for this directory's permit",
-			record.Name).setRemedy("run %s", "ledger finish-restore "+strings.Join(restored, " "))
+		return newUnusedPermitProblem(record.Name, restored)
 	}
 	if d.listBlockers(record)[0].Reason == ledger.BlockPermit {
 		return newProblem(CauseRestorePending, "%s was restored, and waits for the permit of that restore", record.Name).

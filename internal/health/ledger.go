@@ -40,7 +40,7 @@ func (d *diagnosis) diagnoseLedger(record *registry.Ledger, processFindings []Fi
 		}
 		return finding
 	}
-	if problem := cmp.Or(diagnoseRollback(record, observed.Overview), d.diagnoseWrites(record, leader)); problem != nil {
+	if problem := cmp.Or(d.diagnoseRollback(record, observed.Overview), d.diagnoseWrites(record, leader)); problem != nil {
 		d.ledgerFaults[record.Name] = problem
 		finding.Condition, finding.Messages, finding.Problem = Stuck, affected, *problem
 		return finding

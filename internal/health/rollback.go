@@ -2,6 +2,7 @@ package health
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 )
 
 // diagnoseRollback returns the problem of a ledger that has stopped because it lost final blocks, or nil.
-func diagnoseRollback(record *registry.Ledger, overview *client.Overview) *Problem {
+func (d *diagnosis) diagnoseRollback(record *registry.Ledger, overview *client.Overview) *Problem {
 	if overview.GetRollback() == nil {
 		return nil
 	}
@@ -21,6 +22,15 @@ func diagnoseRollback(record *registry.Ledger, overview *client.Overview) *Probl
 			"revision; run %s and %s", "down "+overview.Ledger, "ledger restore "+overview.Ledger, "up "+overview.Ledger)
 	}
 	if ir.Incarnation(overview.Restore.GetIncarnation()) < record.Incarnation {
+		awaitsPermit := func(name string) bool { return d.Processes[name].Replica.AwaitsPermit }
+		switch {
+		case slices.Contains(d.PermittedLedgers, record.Name):
+			return newUnusedPermitProblem(record.Name, []string{record.Name})
+		case slices.ContainsFunc(d.listMembers(record), awaitsPermit):
+			return newProblem(CauseRolledBack, "ledger %s has stopped, and has no permit for its last restore", record.Name).
+				setRemedy("if you have just restored it from another directory, repeat this command there. Otherwise run %s",
+					"ledger restore "+record.Name)
+		}
 		return newProblem(CauseRestorePending, "ledger %s was restored, and stays stopped until it has installed that "+
 			"revision", overview.Ledger).setRemedy("run %s", "registry resume")
 	}

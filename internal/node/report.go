@@ -118,6 +118,7 @@ func (r *reporter) completeReport(report *probe.Report) {
 			RecoveryWait:        string(status.RecoveryWait),
 			Digests:             status.Digests,
 			Blockers:            role.ListBlockers(),
+			AwaitsPermit:        status.AwaitsPermit,
 			ClockOffset:         status.ClockOffset.Std(),
 			WasDiskCorrupt:      r.node.wasDiskErased || status.DiskResets > 0,
 			WasDiskEmpty:        disk.WasEmpty,

@@ -71,6 +71,8 @@ type Replica struct {
 	Digests      ledger.DigestStatus `json:"digests,omitzero"`
 	// Blockers is set on a restarted leader that waits for its witnesses.
 	Blockers []ledger.Blocker `json:"blockers,omitempty"`
+	// AwaitsPermit is set on a leader that has refused the revision of its restore.
+	AwaitsPermit bool `json:"awaits_permit,omitempty"`
 	// WasDiskCorrupt is set if the process has erased its data directory because of a checksum error.
 	WasDiskCorrupt      bool              `json:"disk_corrupt,omitempty"`
 	WasDiskEmpty        bool              `json:"disk_empty,omitempty"`

@@ -209,4 +209,10 @@ func TestRestoreReleasesTheRunningCopiesOfAStoppedLedger(t *testing.T) {
 	f.waitForFinding("has stopped, because it lacks a block")
 	f.runCommand("ledger restore a")
 	f.requireNextID("a/b/inbox/10000000000001")
+
+	f.rollBackDisks()
+	f.startWaitingLedger("a")
+	f.waitForFinding("has no permit for its last restore")
+	f.runCommand("ledger restore a")
+	f.requireNextID("a/b/inbox/20000000000001")
 }
