@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/testnet"
 )
 
@@ -160,33 +161,39 @@ func TestFinishRestoreStartsOriginalDisksAndSpendsThePermit(t *testing.T) {
 	operator.requireFailure("`hopgate ledger restore a`", "ledger finish-restore a")
 }
 
-// The permit of a restore in another directory releases the copies, which know of no later one.
+// releaseWithSupersededPermit restores a in two directories, and lets the second incarnation serve. It then rolls a back,
+// and releases it with the first directory's permit. It returns the second directory once a refuses its revision.
+func (f *fixture) releaseWithSupersededPermit(isLocal bool) (operator *fixture) {
+	f.t.Helper()
+	outdated := f.restoreFromOtherDirectory()
+	f.runCommand("down", f.LoadRegistry().GetLedgerByName("a").Relayers...) // No witness sees a later message.
+	if operator = f; !isLocal {
+		operator = f.copyOperatorDirectory()
+	}
+	operator.runCommand("ledger restore a")
+	f.startWaitingLedger("a")
+	operator.runCommand("ledger finish-restore a")
+	f.requireNextID("a/b/inbox/20000000000001")
+	f.rollBackDisks()
+	f.runCommand("down b")
+	f.removeFiles(filepath.Join(f.Directory.GetRevisionsDirectory(), "*"))
+	f.copyTree(outdated.Directory.GetRevisionsDirectory(), f.Directory.GetRevisionsDirectory())
+	f.startWaitingLedger("a")
+	outdated.runCommand("ledger finish-restore a")
+	f.startWaitingLedger("b")
+	testnet.WaitUntil(f.t, "a refuses the second revision", func() bool {
+		return strings.Contains(f.Run("health").Stdout, "waits for the permit of that restore")
+	})
+	return operator
+}
+
 func TestAppliedRestoreAdmitsItsRevisionNoSecondTime(t *testing.T) {
 	t.Parallel()
 	for _, isLocal := range []bool{false, true} {
 		t.Run(fmt.Sprint("isLocal=", isLocal), func(t *testing.T) {
 			t.Parallel()
 			f := startFixture(t)
-			outdated := f.restoreFromOtherDirectory()
-			f.runCommand("down", f.LoadRegistry().GetLedgerByName("a").Relayers...) // No witness sees a later message.
-			operator := f
-			if !isLocal {
-				operator = f.copyOperatorDirectory()
-			}
-			operator.runCommand("ledger restore a")
-			f.startWaitingLedger("a")
-			operator.runCommand("ledger finish-restore a")
-			f.requireNextID("a/b/inbox/20000000000001")
-			f.rollBackDisks()
-			f.runCommand("down b")
-			f.removeFiles(filepath.Join(f.Directory.GetRevisionsDirectory(), "*"))
-			f.copyTree(outdated.Directory.GetRevisionsDirectory(), f.Directory.GetRevisionsDirectory())
-			f.startWaitingLedger("a")
-			outdated.runCommand("ledger finish-restore a")
-			f.startWaitingLedger("b")
-			testnet.WaitUntil(t, "a refuses the second revision", func() bool {
-				return strings.Contains(f.Run("health").Stdout, "waits for the permit of that restore")
-			})
+			operator := f.releaseWithSupersededPermit(isLocal)
 			operator.requireFailure("`hopgate ledger restore a`", "ledger finish-restore a")
 			f.runCommand("down a")
 			operator.runCommand("ledger restore a")
@@ -195,6 +202,17 @@ func TestAppliedRestoreAdmitsItsRevisionNoSecondTime(t *testing.T) {
 			f.requireNextID("a/b/inbox/30000000000001")
 		})
 	}
+}
+
+// The second directory is as after a kill of finish-restore between its request and the leader's next status.
+func TestKnownIssueInterruptedRestoreAndASupersededPermitReuseIDs(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	operator := f.releaseWithSupersededPermit(false)
+	f.removeFiles(filepath.Join(operator.getRunDirectory(), "*.applied"))
+	operator.runCommand("ledger finish-restore a")
+	id := f.runCommand("send --from a --to b --payload other")
+	knownissue.Expect(t, id == "a/b/inbox/20000000000001", "a spent permit admits an incarnation that has served")
 }
 
 // A ledger that a witness has stopped answers the restore, although it runs on copies.
