@@ -50,6 +50,12 @@ func (e *replicaError) isOverloadRefusal() bool {
 	return e.answered && e.cause.Code == ir.CodeOverloaded
 }
 
+// isRateLimitWait reports whether the leader only delays the transaction until a link's rate_limit allows it. That wait
+// can exceed any timeout, and ends by itself.
+func (e *replicaError) isRateLimitWait() bool {
+	return e.cause.Code == ir.CodeRateLimited && e.cause.RetryAfter > 0
+}
+
 func decodeError(detail *hopgatev1.Error) *replicaError {
 	return &replicaError{
 		cause: &ir.Error{

@@ -104,10 +104,18 @@ func (p *Producer) checkOverload() *ir.Error {
 
 // isOldestOverdue reports whether the oldest unanswered operation has waited maxAnswerDelay beyond the finality delay.
 func (p *Producer) isOldestOverdue() bool {
+	oldest := p.findOldestOperation()
+	return oldest != nil && time.Since(oldest.acceptedAt) > p.client.Registry().GetLedger(p.ledger).FinalityDelay.Std()+maxAnswerDelay
+}
+
+// findOldestOperation returns the oldest unanswered operation, or nil.
+func (p *Producer) findOldestOperation() *operation {
 	oldest := p.queue
 	if len(p.window.transactions) > 0 {
 		oldest = p.window.transactions[0].operations
 	}
-	return len(oldest) > 0 &&
-		time.Since(oldest[0].acceptedAt) > p.client.Registry().GetLedger(p.ledger).FinalityDelay.Std()+maxAnswerDelay
+	if len(oldest) == 0 {
+		return nil
+	}
+	return oldest[0]
 }

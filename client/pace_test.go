@@ -4,13 +4,16 @@ import (
 	"context"
 	"errors"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/fallowmere/hopgate/client"
 	"github.com/fallowmere/hopgate/internal/testnet"
+	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/proto/hopgate/v1/hopgatev1connect"
 )
 
 func TestProducerDividesRefusedTransactionsAndKeepsTheOrder(t *testing.T) {
@@ -124,4 +127,73 @@ func TestProducerThatRefusesWhenOverloadedAcceptsNothingBehindALateAnswer(t *tes
 	testnet.WaitUntil(t, "Send fails with overloaded", func() bool {
 		return ir.GetCode(producer.Send(t.Context(), client.Message{Destination: "B"}, func(ir.MessageID, error) {})) == ir.CodeOverloaded
 	})
+}
+
+// startThreeFakeLedgers returns a client of A, which has links to B and C.
+func startThreeFakeLedgers(t *testing.T, requestTimeout time.Duration, chooseFault func(*ir.ClientTransaction) fault) *client.Client {
+	description, err := topology.Parse([]byte(`
+ledgers: [{name: A, replicas: 4, finality_delay_ms: 20}, {name: B, replicas: 4}, {name: C, replicas: 4}]
+links: [{between: [A, B], protocol: light_client}, {between: [A, C], protocol: light_client}]`))
+	mustSucceed(t, err)
+	ledger := &fakeLedger{chooseFault: chooseFault, responses: map[ir.ProducerID][][]byte{}}
+	return startFakeNetwork(t, description, client.Options{FailoverTimeout: time.Minute, RequestTimeout: requestTimeout},
+		func(string) hopgatev1connect.LedgerServiceHandler { return ledger })
+}
+
+func TestQueuedSendPassesOneThatWaitsForTheRateLimitOfAnotherLink(t *testing.T) {
+	t.Parallel()
+	const ledgerB = 2
+	var refusalCount atomic.Int64
+	var isBehind bool
+	sdk := startThreeFakeLedgers(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
+		isBehind = isBehind || transaction.Sequence > 1
+		switch {
+		case transaction.Operations[0].(*ir.Send).Destination != ledgerB:
+			return fault{}
+		case !isBehind: // A refusal without a rate keeps the second send in the same producer.
+			refusalCount.Add(1)
+			return fault{refusal: ir.CodeOverloaded}
+		}
+		return fault{refusal: ir.CodeRateLimited, retryAfterMs: 2000, retryRate: 1}
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	var limited sync.WaitGroup
+	defer limited.Wait()
+	defer cancel()
+	limited.Go(func() { _, _ = sdk.Send(ctx, "A", client.Message{Destination: "B"}) }) // It ends with ctx.
+	testnet.WaitUntil(t, "the first send is refused", func() bool { return refusalCount.Load() > 0 })
+	_, err := sdk.Send(ctx, "A", client.Message{Destination: "C"})
+	mustSucceed(t, err)
+}
+
+func TestRateLimitOfALinkFailsNoWriteAtItsTimeout(t *testing.T) {
+	t.Parallel()
+	const requestTimeout, retryAfter = 5 * time.Second, 7 * time.Second
+	for name, write := range map[string]func(context.Context, *client.Client) error{
+		"Send": func(ctx context.Context, sdk *client.Client) error {
+			_, err := sdk.Send(ctx, "A", client.Message{Destination: "B"})
+			return err
+		},
+		"keyed Send": func(ctx context.Context, sdk *client.Client) error {
+			_, err := sdk.Send(ctx, "A", client.Message{Destination: "B", IdempotencyKey: "key"})
+			return err
+		},
+		"SubmitTransaction": func(ctx context.Context, sdk *client.Client) error {
+			transaction := ir.ClientTransaction{Ledger: 1, Sender: "admin", Sequence: 1, Operations: []ir.Operation{&ir.DetachArchive{}}}
+			_, err := sdk.SubmitTransaction(ctx, "A", transaction.Encode())
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var transmissionCount int
+			sdk := startThreeFakeLedgers(t, requestTimeout, func(*ir.ClientTransaction) fault {
+				if transmissionCount++; transmissionCount == 1 {
+					return fault{refusal: ir.CodeRateLimited, retryAfterMs: uint32(retryAfter.Milliseconds()), retryRate: 1}
+				}
+				return fault{}
+			})
+			mustSucceed(t, write(t.Context(), sdk))
+		})
+	}
 }

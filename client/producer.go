@@ -99,7 +99,7 @@ type Producer struct {
 	// acceptedCount minus finishedCount operations are queued or in flight.
 	acceptedCount, finishedCount uint64
 	closed                       bool
-	// progressAt is the time of the last answer, or of the first operation after an idle period.
+	// progressAt is the time of the last answer, of the first operation after an idle period, or of the end of a wait for a rate limit.
 	progressAt time.Time
 	// changed is closed when the queue shrinks or operations finish. It is nil while nobody waits.
 	changed chan struct{}

@@ -170,6 +170,9 @@ func (p *Producer) handleResponse(s *session, response *hopgatev1.SubmitStreamRe
 	delete(s.unanswered, response.Tag)
 	if failure != nil {
 		p.window.recordRefusal(transmitted, response.Tag, failure.cause)
+		if failure.isRateLimitWait() {
+			p.progressAt = time.Now().Add(failure.cause.RetryAfter.Std())
+		}
 	} else {
 		transmitted.results, transmitted.refusal, p.progressAt = results, nil, time.Now()
 		if transmitted.tag == response.Tag {

@@ -15,6 +15,9 @@ import (
 // maxKeyClockSkew is how far the clock of the machine that created an idempotency key may be ahead.
 const maxKeyClockSkew = time.Minute
 
+// blockedSendInterval is how often a waiting send checks whether another producer can save it sooner.
+const blockedSendInterval = time.Second
+
 // Send saves message on the ledger called source and returns its ID once that is final. It needs
 // no other ledger. Concurrent calls share transactions.
 func (c *Client) Send(ctx context.Context, source string, message Message) (ir.MessageID, error) {
@@ -173,23 +176,55 @@ func (p *Producer) awaitResult(ctx context.Context, value ir.Operation) (ir.Oper
 	if err := p.enqueue(ctx, pending); err != nil {
 		return ir.OperationResult{}, err
 	}
-	select {
-	case <-finished:
-		return result, resultErr
-	case <-ctx.Done():
-		if p.withdraw(pending) {
-			return ir.OperationResult{}, ctx.Err()
+	ticker := time.NewTicker(blockedSendInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-finished:
+			return result, resultErr
+		case <-ticker.C:
+			if other := p.findBypass(value); other != nil && p.withdraw(pending) {
+				return other.awaitResult(ctx, value)
+			}
+		case <-ctx.Done():
+			if p.withdraw(pending) {
+				return ir.OperationResult{}, ctx.Err()
+			}
+			if key, isOrdered := getChannelKey(p.ledger, value); isOrdered {
+				endRecovery := p.client.channels.beginRecovery(key)
+				go func() {
+					<-finished // A producer that abandons the message begins its own recovery before this.
+					p.recoverMessage(key, pending, resultErr)
+					endRecovery()
+				}()
+			}
+			return ir.OperationResult{}, newUnknownFateError(ctx.Err())
 		}
-		if key, isOrdered := getChannelKey(p.ledger, value); isOrdered {
-			endRecovery := p.client.channels.beginRecovery(key)
-			go func() {
-				<-finished // A producer that abandons the message begins its own recovery before this.
-				p.recoverMessage(key, pending, resultErr)
-				endRecovery()
-			}()
-		}
-		return ir.OperationResult{}, newUnknownFateError(ctx.Err())
 	}
+}
+
+// findBypass returns another producer for value, if that is a send which p holds behind a send to another destination that
+// waits for a link's rate limit. Only a shared producer has both.
+func (p *Producer) findBypass(value ir.Operation) *Producer {
+	send, isSend := value.(*ir.Send)
+	if !isSend || !p.isRateLimitedElsewhere(send.Destination) {
+		return nil
+	}
+	if other := p.client.getSharedProducer(p.ledger, value); other != p {
+		return other
+	}
+	return nil
+}
+
+func (p *Producer) isRateLimitedElsewhere(destination ir.LedgerID) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	oldest := p.findOldestOperation()
+	if refusal := p.window.pace.refusal; oldest == nil || refusal == nil || refusal.Code != ir.CodeRateLimited {
+		return false
+	}
+	send, isSend := oldest.value.(*ir.Send)
+	return isSend && send.Destination != destination
 }
 
 // SubmitTransaction submits an encoded transaction of any kind to the ledger's leader and returns
@@ -203,8 +238,11 @@ func (c *Client) SubmitTransaction(ctx context.Context, ledgerName string, encod
 	if len(encoded) > ir.MaxTransactionSize {
 		return ir.Response{}, ir.Errorf(ir.CodeTooLarge, "transaction has %d bytes, the limit is %d", len(encoded), ir.MaxTransactionSize)
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.config.RequestTimeout+c.Registry().GetLedger(ledger).FinalityDelay.Std())
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	timeout := c.config.RequestTimeout + c.Registry().GetLedger(ledger).FinalityDelay.Std()
+	timer := time.AfterFunc(timeout, cancel)
+	defer timer.Stop()
 	policy := failover{client: c}
 	replicas := c.awaitReplicas(ctx, ledger)
 	mayBeFinal := false
@@ -219,6 +257,9 @@ func (c *Client) SubmitTransaction(ctx context.Context, ledgerName string, encod
 		if failure.isRetryable() {
 			if last == nil || ctx.Err() == nil { // A try that ctx has ended says nothing about the ledger.
 				last = failure
+			}
+			if failure.isRateLimitWait() {
+				timer.Reset(failure.cause.RetryAfter.Std() + timeout)
 			}
 			index = policy.selectNext(ctx, replicas, index, failure)
 			if ctx.Err() == nil && c.lifetime.Err() == nil {

@@ -4,10 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fallowmere/hopgate/apps/inbox"
+	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/ledger/clientwire"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol/committee"
 	"github.com/fallowmere/hopgate/registry"
+	"github.com/fallowmere/hopgate/signature"
 )
 
 func TestLargeBacklogIsPaced(t *testing.T) {
@@ -34,9 +37,10 @@ func (f *fixture) createBacklog(duration time.Duration) {
 
 func TestLongBacklogDrainsAsFastAsTheReceiverApplies(t *testing.T) {
 	t.Parallel()
-	f := newSilentFixture(t, committee.Name, 0, 0)
-	f.createBacklog(2 * time.Minute)
-	f.waitForExecution(12 * time.Second)
+	for _, f := range []*fixture{newFixture(t, committee.Name, 0), newSilentFixture(t, committee.Name, 0, 0)} {
+		f.createBacklog(2 * time.Minute)
+		f.waitForExecution(12 * time.Second)
+	}
 }
 
 func TestStandbyLeavesAPacedBacklogToThePrimary(t *testing.T) {
@@ -84,9 +88,8 @@ func TestBatchesBehindADelayedOneAreNotLogged(t *testing.T) {
 	}
 }
 
-func TestSourceSavesOnlyWhatItsPathCarries(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, committee.Name, 0)
+// throttleLink lets one batch pass per four sendIntervals.
+func (f *fixture) throttleLink() {
 	var nextDeliveryAt time.Duration
 	f.World.Filter = func(_, _ string, frame []byte) bool {
 		if !isDelivery(frame) {
@@ -98,8 +101,29 @@ func TestSourceSavesOnlyWhatItsPathCarries(t *testing.T) {
 		}
 		return isDue
 	}
+}
+
+func TestKnownIssueLightClientWaitsBehindAHeavyOne(t *testing.T) {
+	t.Parallel()
+	f, key := newFixture(t, committee.Name, 0), signature.NewPrivateKey(signature.Seed{1})
+	f.revise(registry.Records{Clients: []registry.Client{{Name: "light", Key: key.Public()}}}, source, destination)
+	f.throttleLink()
+	f.send(3 * time.Second)
+	light := f.SignOperations(source, &ir.Send{Destination: destination, Application: inbox.Name, Timeout: 3 * ir.Second})
+	light.Sender = "light"
+	digest, _ := light.Hash(f.Registry.Network())
+	light.Signature = key.Sign(digest)
+	f.submit(source, light)
+	f.waitUntil(time.Minute, "every message settles", func() bool { return f.getOverview(source).Totals.Settled == f.savedCount+1 })
+	knownissue.Expect(t, f.getOverview(destination).Totals.Failed == 1, "a client's only message expires in another client's queue")
+}
+
+func TestSourceSavesOnlyWhatItsPathCarries(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, committee.Name, 0)
+	f.throttleLink()
 	f.send(time.Minute)
-	if executed := f.getOverview(destination).Totals.Executed; executed < f.savedCount*3/4 {
+	if executed := f.getOverview(destination).Totals.Executed; executed == 0 || executed < f.savedCount*3/4 {
 		t.Errorf("%d of %d saved messages executed, expected at least three quarters", executed, f.savedCount)
 	}
 }

@@ -7,6 +7,7 @@
 package audit
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
@@ -18,7 +19,7 @@ import (
 // Config configures an Auditor.
 type Config struct {
 	Registry *registry.Registry
-	// ReloadRegistry, if set, is called when an event names a link that Registry lacks. It returns
+	// ReloadRegistry, if set, is called when an event needs a link or a retirement that Registry lacks. It returns
 	// the current registry, or nil.
 	ReloadRegistry func() *registry.Registry
 	// IncludesStream, if set, selects the streams to audit.
@@ -248,6 +249,24 @@ func (a *Auditor) recordSaved(m message, time ir.Time, e *event.Event) {
 	}
 }
 
+// isCancelledByRetirement reports whether the decision e at time answers the early expire attempt of a retirement.
+func (a *Auditor) isCancelledByRetirement(time ir.Time, e *event.Event) bool {
+	if e.Attempt.Kind != ir.KindExpire || time > e.Message.Deadline {
+		return false
+	}
+	isRetiring := func() bool { return a.registry.GetPhase(e.ID.Source, e.ID.Destination) >= registry.PhaseCancelling }
+	if !isRetiring() {
+		a.reloadRegistry()
+	}
+	return isRetiring()
+}
+
+func (a *Auditor) reloadRegistry() {
+	if a.config.ReloadRegistry != nil {
+		a.registry = cmp.Or(a.config.ReloadRegistry(), a.registry)
+	}
+}
+
 func (a *Auditor) recordDecided(m message, time ir.Time, e *event.Event) {
 	if m.has(flagDecided) {
 		a.addViolation(RuleDecidedTwice, m.id, "attempt %d was decided as %s after the decision %s", e.Attempt.Number, e.Verdict, m.verdict)
@@ -266,7 +285,7 @@ func (a *Auditor) recordDecided(m message, time ir.Time, e *event.Event) {
 		a.addViolation(RuleExecutedAfterDeadline, m.id, "executed %d ms after the deadline", time.Sub(e.Message.Deadline))
 	case e.Verdict == ir.VerdictExpired && time < e.Message.Deadline:
 		a.addViolation(RuleExpiredBeforeDeadline, m.id, "expired %d ms before the deadline", e.Message.Deadline.Sub(time))
-	case e.Verdict == ir.VerdictCancelled && e.Attempt.Kind != ir.KindCancel && e.Attempt.Kind != ir.KindExpire:
+	case e.Verdict == ir.VerdictCancelled && e.Attempt.Kind != ir.KindCancel && !a.isCancelledByRetirement(time, e):
 		a.addViolation(RuleCancelledWithoutAttempt, m.id, "attempt %d of kind %s cancelled it", e.Attempt.Number, e.Attempt.Kind)
 	}
 	a.compareVerdict(m, e.Verdict, partyDestination)

@@ -160,6 +160,10 @@ func TestEachViolationIsDetectedInEveryInterleaving(t *testing.T) {
 		{audit.RuleExpiredBeforeDeadline, func(s *scenario) { s.setVerdict(3, ir.VerdictExpired) }},
 		{audit.RuleExecutedAfterDeadline, func(s *scenario) { s.findDecision(3).time += ir.Time(ir.DefaultTimeout) }},
 		{audit.RuleCancelledWithoutAttempt, func(s *scenario) { s.setVerdict(3, ir.VerdictCancelled) }},
+		{audit.RuleCancelledWithoutAttempt, func(s *scenario) { // No ledger retires.
+			s.retryMessage(3, ir.KindExpire, ir.NewPath(ir.GetSettlementLink(alpha, rollup)))
+			s.setVerdict(3, ir.VerdictCancelled)
+		}},
 		{audit.RuleReportedBeforeFinal, func(s *scenario) { s.sends[1].ReportedAt-- }},
 		{audit.RuleObservedBeforeFinal, func(s *scenario) { s.observations[1].ObservedAt-- }},
 

@@ -52,10 +52,8 @@ func (a *Auditor) resolvePath(key pathKey) (uint32, bool) {
 	}
 	record := pathRecord{ledgers: []ir.LedgerID{key.source}}
 	for hop, link := range key.path.Links() {
-		if a.registry.GetProfile(link) == nil && a.config.ReloadRegistry != nil {
-			if reloaded := a.config.ReloadRegistry(); reloaded != nil {
-				a.registry = reloaded
-			}
+		if a.registry.GetProfile(link) == nil {
+			a.reloadRegistry()
 		}
 		profile := a.registry.GetProfile(link)
 		if profile == nil || profile.From.ID != record.ledgers[hop] || slices.Contains(record.ledgers, profile.To.ID) {

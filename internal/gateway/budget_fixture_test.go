@@ -126,7 +126,7 @@ func (f *fixture) submitHeavy(transaction ir.ClientTransaction) (response ir.Res
 	f.RunUntil(ir.Minute, "a transaction is admitted", func() bool {
 		response.Err = f.alpha.Submit(signed, func(final ir.Response) { response = final })
 		f.alpha.WaitForResponses()
-		return response.Err == nil || response.Err.Code != ir.CodeOverloaded && response.Err.RetryAfter == 0
+		return response.Err == nil || response.Err.Code != ir.CodeOverloaded
 	})
 	return response
 }

@@ -55,7 +55,6 @@ func TestLinkRateLimitIsNotStoredUnderAKey(t *testing.T) {
 	f, send := newBudgetFixture(t, 1), newSizedSend(hub, 0)
 	f.reviseLink("hub", "beta", func(link *registry.Link) { link.Removed = true })
 	f.reviseLink("alpha", "hub", func(link *registry.Link) { link.RateLimit = 1 })
-	f.alpha.IgnoresLimits = true
 	for _, sendCount := range []int{100, 1, 100} {
 		response := f.submitHeavy(ir.ClientTransaction{
 			Producer: f.alpha.NewProducer(), Sequence: 1, Operations: repeatSend(sendCount, send),

@@ -31,7 +31,7 @@ func (f *fixture) getPromptTimeout(send *ir.Send) ir.Duration {
 func (f *fixture) expectOnlyHeavyClientIsDelayed(heavy ir.Operation, send *ir.Send) {
 	f.t.Helper()
 	refusal := f.alpha.Submit(f.alpha.Sign(ir.ClientTransaction{
-		Sender: heavyClient, Producer: f.alpha.NewProducer(), Sequence: 1, Operations: []ir.Operation{heavy},
+		Sender: heavyClient, Producer: f.alpha.NewProducer(), Sequence: 1, IsScoped: true, Operations: []ir.Operation{heavy},
 	}), nil)
 	expectCode(f.t, refusal, ir.CodeRateLimited)
 	expectEqual(f.t, "whether the refusal has a time to retry and a rate", refusal.RetryAfter > 0 && refusal.RetryRate > 0, true)
@@ -107,6 +107,15 @@ func TestKnownIssueOneBatchExceedsTheRateLimitOfItsLink(t *testing.T) {
 	knownissue.Expect(t, f.beta.GetOverview(f.Now).Totals.Executed > 15, "a batch passes a rate limit as a whole")
 }
 
+func TestKnownIssueSmallBatchesPassALinkInDebt(t *testing.T) {
+	f := newFixture(t)
+	f.reviseLink("hub", "beta", func(link *registry.Link) { link.RateLimit = 20 })
+	f.alpha.IgnoresLimits = true
+	f.alpha.Execute(repeatSend(100, newPinnedSend(0))...)
+	f.runLoad(4*ir.Second, 10, newPinnedSend(0))
+	knownissue.Expect(t, f.beta.GetOverview(f.Now).Totals.Executed > 120, "a link carries more than its rate limit after a large batch")
+}
+
 func TestTransactionAboveARateLimitDelaysOnlyItsClient(t *testing.T) {
 	t.Parallel()
 	f, send := newBudgetFixture(t, 1), newSizedSend(gamma, 0)
@@ -126,18 +135,28 @@ func TestKnownIssueSeveralSourcesExceedARateLimitedLink(t *testing.T) {
 	knownissue.Expect(t, verdict == ir.VerdictExpired, "the first bursts of several sources expire another client's message")
 }
 
-func TestKeyedSendsAboveARateLimitDelayOnlyTheirClient(t *testing.T) {
-	t.Parallel()
-	f, send := newBudgetFixture(t, 1), newSizedSend(gamma, 0)
-	f.reviseLink("beta", "gamma", func(link *registry.Link) { link.RateLimit = 10 })
+// submitKeyedSends offers 128 of them per second for 8 s. Only an earlier SDK signs them without a scope.
+func (f *fixture) submitKeyedSends(send *ir.Send, isScoped bool) {
 	for range 16 {
 		for range 64 {
 			_ = f.alpha.Submit(f.alpha.Sign(ir.ClientTransaction{ // A refusal at admission is correct.
-				Sender: heavyClient, Producer: f.alpha.NewProducer(), Sequence: 1, Operations: repeatSend(1, send),
+				Sender: heavyClient, Producer: f.alpha.NewProducer(), Sequence: 1, IsScoped: isScoped, Operations: repeatSend(1, send),
 			}), nil)
 		}
 		f.Run(500)
 	}
+}
+
+func TestKnownIssueEarlierSDKExceedsARateLimitedLink(t *testing.T) {
+	f, send := newLimitedFixture(t, 10), newSizedSend(gamma, 0)
+	f.submitKeyedSends(send, false)
+	verdict := f.sendWithTimeout(*send, 20*ir.Second)
+	knownissue.Expect(t, verdict == ir.VerdictExpired, "the backlog of an earlier SDK expires another client's message")
+}
+
+func TestKeyedSendsAboveARateLimitDelayOnlyTheirClient(t *testing.T) {
+	f, send := newLimitedFixture(t, 10), newSizedSend(gamma, 0)
+	f.submitKeyedSends(send, true)
 	expectEqual(t, "the other client's verdict", f.sendWithTimeout(*send, f.getPromptTimeout(send)), ir.VerdictExecuted)
 	if saved := f.alpha.GetOverview(f.Now).Totals.Saved; saved < 40 || saved > 90 {
 		t.Errorf("%d messages were saved in 8 s, expected 40 to 90", saved)
@@ -150,7 +169,7 @@ func TestRefusalAtAdmissionLeavesNoGapInAnOrderedChannel(t *testing.T) {
 	send.Ordered = true
 	submitSends := func(sequence uint64, operations []ir.Operation) *ir.Error {
 		return f.alpha.Submit(f.alpha.Sign(ir.ClientTransaction{
-			Sender: heavyClient, Producer: producer, Sequence: sequence, Operations: operations,
+			Sender: heavyClient, Producer: producer, Sequence: sequence, IsScoped: true, Operations: operations,
 		}), nil)
 	}
 	expectCode(t, submitSends(1, repeatSend(50, send)), "")

@@ -22,10 +22,13 @@ func (g *testGroup) startBusyLoad() (stop func()) {
 }
 
 func TestBusyLedgerAndItsAgentsReplaceAHungLeaderInHalfASecond(t *testing.T) {
-	runSeeds(t, 8, func(t *testing.T, seed uint64) {
+	runSeeds(t, 12, func(t *testing.T, seed uint64) {
 		g := newTestGroup(t, seed, 4+int(seed%4), func(config *Config) {
 			useLowBusyRate(config)
-			config.FinalityDelay = []ir.Duration{400, 425, 450, 2000, 5000}[seed%5]
+			config.FinalityDelay = 400 + ir.Duration(seed%3)*25
+			if seed > 8 {
+				config.FinalityDelay = []ir.Duration{2000, 5000}[seed/2%2]
+			}
 		})
 		agent, oldLeader := g.startAgent(), g.waitForLeader()
 		g.subscribe(agent)

@@ -3,6 +3,7 @@ package admission
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/fallowmere/hopgate/internal/congestion"
 	"github.com/fallowmere/hopgate/internal/gateway/collections"
@@ -96,7 +97,7 @@ func (c *Controller) admitLoads(transaction *ir.ClientTransaction, now ir.Time) 
 		}
 	}
 	loads := c.listLoads(paths)
-	if refusal := view.limits.Check(client, loads, paths.getCost(), now); refusal != nil {
+	if refusal := view.limits.Check(client, listRefusableLoads(loads, transaction), paths.getCost(), now); refusal != nil {
 		return c.describeRefusal(refusal, transaction)
 	}
 	if view.limits.Charge(client, loads, now); len(loads) > 0 || hasCall {
@@ -106,6 +107,15 @@ func (c *Controller) admitLoads(transaction *ir.ClientTransaction, now ir.Time) 
 		c.meterCost(c.parts.Block.LedgerID, load.path[0], load.cost, now)
 	}
 	return nil
+}
+
+// listRefusableLoads omits the rate limits for a transaction without a scope. An earlier SDK has signed it, and would fail
+// the write at its request timeout instead of waiting for the link.
+func listRefusableLoads(loads []congestion.Load, transaction *ir.ClientTransaction) []congestion.Load {
+	if transaction.IsScoped {
+		return loads
+	}
+	return slices.DeleteFunc(slices.Clone(loads), func(load congestion.Load) bool { return load.Kind == congestion.KindRateLimit })
 }
 
 // correctLoads replaces the charge of an applied transaction with what it has sent. response is nil after a refusal.

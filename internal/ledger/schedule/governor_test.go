@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/actor"
+	"github.com/fallowmere/hopgate/internal/knownissue"
 )
 
 const (
@@ -73,8 +74,8 @@ func TestLateBlocksFindTheLevelThatAMachineOfUnknownLoadCanCarry(t *testing.T) {
 		if neededLevel < maxLevel {
 			nearTime += leader.timeByLevel[neededLevel+1]
 		}
-		if nearTime < time.Hour*98/100 {
-			t.Errorf("the time by level is %v, expected 98%% at level %d or the next", leader.timeByLevel, neededLevel)
+		if nearTime < time.Hour*98/100 || leader.timeByLevel[neededLevel] < time.Hour*95/100 {
+			t.Errorf("the time by level is %v, expected 95%% at level %d, and 98%% with the next", leader.timeByLevel, neededLevel)
 		}
 		leader.runUntil(time.Hour+maxHoldTime+time.Minute, actor.Load{}, getNoLag)
 		if leader.level != baseLevel {
@@ -121,6 +122,13 @@ func TestBusyMachineCountsAsFarAsPublicationsAreDelayed(t *testing.T) {
 				test.utilization, test.delay, percent, test.expectedPercent)
 		}
 	}
+}
+
+func TestKnownIssueLoadOfOtherProgramsLengthensTheInterval(t *testing.T) {
+	leader := newTestLeader(Config{})
+	leader.publicationDelay = 30 * time.Millisecond // Neither this delay nor the load falls with a longer interval.
+	leader.runUntil(time.Hour, actor.Load{Cores: 32, Utilization: 1, RunQueueRatio: 9, OwnCores: 0.01}, getNoLag)
+	knownissue.Expect(t, leader.level > baseLevel, "a longer interval that frees no CPU stays")
 }
 
 func TestShortestIntervalEndsWithTheTraffic(t *testing.T) {

@@ -6,17 +6,17 @@ import { ReplicaSet } from "../src/client/failover.js";
 
 const RETRY_AFTER_MS = 640;
 
-/** Returns a refusal with the code rate_limited in field 1 and RETRY_AFTER_MS in field 5. */
-function createRefusal() {
-  const encoded = Buffer.concat([Uint8Array.of(0x0a, 12), Buffer.from("rate_limited"), Uint8Array.of(0x28, 0x80, 0x05)]);
+/** Returns a refusal with `code` in field 1 and RETRY_AFTER_MS in field 5. */
+function createRefusal(code: string) {
+  const encoded = Buffer.concat([Uint8Array.of(0x0a, code.length), Buffer.from(code), Uint8Array.of(0x28, 0x80, 0x05)]);
   return convertRpcError({ code: "resource_exhausted", details: [{ type: "hopgate.v1.Error", value: encoded.toString("base64") }] });
 }
 
 /** Returns replicas of which the first refuses one write. `calls` gets the name and the time of each call. */
-function createReplicas(requestTimeoutMs: number, calls: [string, number][]): ReplicaSet {
+function createReplicas(requestTimeoutMs: number, calls: [string, number][], code = "overloaded"): ReplicaSet {
   const endpoints = ["leader", "follower"].map((name) => ({
     name,
-    call: () => (calls.push([name, performance.now()]) === 1 ? Promise.reject(createRefusal()) : Promise.resolve("saved")),
+    call: () => (calls.push([name, performance.now()]) === 1 ? Promise.reject(createRefusal(code)) : Promise.resolve("saved")),
   }));
   const confirmation = { checkAnswer: (_: string, answer: Promise<unknown>) => answer };
   return new ReplicaSet(
@@ -40,5 +40,9 @@ test("a write returns to the leader after the time to retry", async () => {
 });
 
 test("a write whose timeout ends before the time to retry fails with that time", async () => {
-  await assert.rejects(createReplicas(100, []).submit(Uint8Array.of(1), 0), { code: "rate_limited", retryAfterMs: RETRY_AFTER_MS });
+  await assert.rejects(createReplicas(100, []).submit(Uint8Array.of(1), 0), { code: "overloaded", retryAfterMs: RETRY_AFTER_MS });
+});
+
+test("a write waits for a link's rate limit beyond its timeout", async () => {
+  assert.equal(await createReplicas(100, [], "rate_limited").submit(Uint8Array.of(1), 0), "saved");
 });

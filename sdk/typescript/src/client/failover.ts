@@ -80,7 +80,8 @@ export class ReplicaSet {
   }
 
   async #call(method: string, request: object, delayMs: number, onFailure?: (error: ReplicaError) => void): Promise<unknown> {
-    const deadline = performance.now() + this.timeouts.requestTimeoutMs + delayMs;
+    const timeoutMs = this.timeouts.requestTimeoutMs + delayMs;
+    let deadline = performance.now() + timeoutMs;
     for (let failureCount = 0; ; failureCount++) {
       const endpoint = this.#selectEndpoint();
       try {
@@ -88,7 +89,9 @@ export class ReplicaSet {
       } catch (error) {
         if (error instanceof ReplicaError) onFailure?.(error);
         if (!isRetryable(error)) throw error;
-        if (performance.now() + error.retryAfterMs > deadline) {
+        // The wait for a link's rate_limit can exceed any timeout, and ends by itself.
+        if (error.code === "rate_limited" && error.retryAfterMs > 0) deadline = performance.now() + error.retryAfterMs + timeoutMs;
+        else if (performance.now() + error.retryAfterMs > deadline) {
           if (error.retryAfterMs > 0) throw error;
           throw new HopgateError(
             error.code === "not_leader" ? "unavailable" : error.code,
