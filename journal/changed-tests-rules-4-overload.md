@@ -54,3 +54,6 @@ So a program that is rebuilt with the new SDK is delayed where it was not. No fa
 | The simulator and its planted bugs | No new exemption | |
 
 Three open bugs got a row and an expected-failure test: `LightClientWaitsBehindAHeavyOne`, `LoadOfOtherProgramsLengthensTheInterval` and `HungLeaderIsReplacedLateAtTheStartOfALoad`.
+
+`TestUnansweredTransactionBehindARefusedOneStopsItsChannel` failed once at a load average of 100, and in none of 72 further runs. A heartbeat had ended the stalled session while a transmission had no
+answer yet, so the unknown fate was correct. Its ledger now sends no periodic heartbeats, and its assertions are unchanged.
