@@ -16,7 +16,7 @@ The header has the hash of the ledger's last revision. A restore from a director
 
 ## The cost for the ledger
 
-After each MiB, the source pauses for seven times the duration of its read. That needs no rate that fits one host, and a busy machine slows the backup. It gave 55 to 62 MB/s.
+After each MiB, the source pauses for seven times the duration of its read. That needs no rate that fits one host, and a busy machine slows the backup. It gave 42 to 69 MB/s.
 
 Three ledgers on one shared machine and disk, 10,000 messages/s into the saved ledger, 320 to 600 MB of state, backups in a loop. Overhead p99 in ms, of alternating runs of 11 or 12 s:
 
@@ -25,6 +25,7 @@ Three ledgers on one shared machine and disk, 10,000 messages/s into the saved l
 | 40 to 66 | 187, 197, 141, 141 | 380, 391, 427, 442 | | |
 | 130 to 220 | 255, 268, 248 | | 255, 264, 190 | 277, 275, 191 |
 | 70 to 120 | 351, 189, 223 | 324, 405, 508 | | 188, 249, 113 |
+| 120 to 220 | 192, 191, 221, 256 | | | 191, 191, 266, 264 |
 
 **A wrong guess:** that the follower's reading was the only risk. The first version doubled the p99, because the command's one sync of the whole file delayed every log on that disk.
 With small syncs, the effect is below the noise of these runs, which is larger than the 20% of the goal. The reference network at its peak was not measured.
