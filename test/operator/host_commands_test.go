@@ -169,7 +169,7 @@ func TestRunningRetiredLedgerChecksResolutionsAndLearnsRevocations(t *testing.T)
 	})
 }
 
-func TestRetiredLedgerServesProofsAfterAHostReplacement(t *testing.T) {
+func TestRetiredLedgerServesReadsAfterAHostReplacement(t *testing.T) {
 	t.Parallel()
 	d := startDeployment(t)
 	id := d.sendMessage()
@@ -191,5 +191,7 @@ func TestRetiredLedgerServesProofsAfterAHostReplacement(t *testing.T) {
 		t.Errorf("the target starts the retired b-r1:\n%s", target)
 	}
 	d.startHostsConcurrently("b")
-	d.MustRun("proof", id)
+	if entries := d.MustRun("inbox", "--ledger", "b"); !strings.Contains(entries, id) {
+		t.Errorf("the inbox of b is %q, expected %s", entries, id)
+	}
 }
