@@ -138,6 +138,8 @@ func TestEqualRecordInAnEarlierDirectoryPreventsAFalseGap(t *testing.T) {
 	rollBackLedgers := f.saveBackup()
 	f.restoreLedger(2)
 	f.runArchiver()
+	// With this file, B would refuse to start incarnation 2 again.
+	f.RequireNoError(os.Remove(filepath.Join(string(f.Directory), "run", "B.restore-permit.2.applied")))
 	rollBackLedgers()
 	f.restoreLedger(3)
 	f.MustRun("archive", "detach", "B")
