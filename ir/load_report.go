@@ -48,6 +48,13 @@ func (r *LoadReport) GetLinkLoad(link LinkID, sender, receiver LedgerID) Load {
 	return max(r.GetLedgerLoad(sender), r.GetLedgerLoad(receiver))
 }
 
+// HasCommonDelay reports whether so many of ledgerCount ledgers are late that they share the cause, such as a disk. Every
+// ledger then adds to it, including those that are not late at the moment.
+func (r *LoadReport) HasCommonDelay(ledgerCount int) bool {
+	const minLateCount, ledgersPerLateLedger = 4, 8
+	return len(r.LateLedgers) >= max(minLateCount, ledgerCount/ledgersPerLateLedger)
+}
+
 // IsEqual reports whether r and other have the same lists.
 func (r *LoadReport) IsEqual(other *LoadReport) bool {
 	return slices.Equal(r.QueuedLinks, other.QueuedLinks) && slices.Equal(r.LateLedgers, other.LateLedgers) &&

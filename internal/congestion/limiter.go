@@ -47,6 +47,8 @@ const (
 type onset struct {
 	delay, growth float64
 	duration      ir.Duration
+	// isCommon is set while many ledgers stay late. That proves an overload, which one queue's bursts take long to show.
+	isCommon bool
 }
 
 var (
@@ -99,7 +101,9 @@ func (l *limiter) addHint(hint Hint, start onset, now ir.Time) {
 		l.share += (float64(hint.Share) - l.share) * (1 - math.Exp(-toSeconds(now.Sub(l.hintedAt))/shareDecayTime))
 		l.hintedAt = now
 	}
-	if hint.IsBlocked {
+	// A blocked link may have an outage, but a ledger that states its own delay is alive.
+	isOverloaded := l.rate == 0 && start.isCommon && (!hint.IsBlocked || hint.Link == 0) && delay >= l.baseline+normalOnset.delay
+	if hint.IsBlocked && !isOverloaded {
 		if l.rate > 0 && now.Sub(l.delays.getLast().time) > maxBurstInterval {
 			l.adjustRate(delay, now)
 		}
@@ -114,7 +118,7 @@ func (l *limiter) addHint(hint Hint, start onset, now ir.Time) {
 	l.updateBaseline(delay, now)
 	if l.rate > 0 { // A single late sample is no reason for a cut.
 		l.adjustRate(min(delay, l.delays[max(len(l.delays)-2, 0)].value), now)
-	} else if l.isGrowing(start) && l.admitted.getRate(now, rateWindow, now) > l.share {
+	} else if (isOverloaded || l.isGrowing(start)) && l.admitted.getRate(now, rateWindow, now) > l.share {
 		l.adjustRate(delay, now)
 	}
 }

@@ -16,6 +16,9 @@ const (
 	outageDuration = ir.Minute
 	// An overload is certain from a refusal at overloadDelay, until overloadDuration has passed without one at lateDelay.
 	overloadDelay, overloadDuration = 3 * ir.Second, 30 * ir.Second
+	// A common delay is an overload once it has lasted for minCommonDuration, without a gap of quietTimeout. A stall of a
+	// shared machine ends sooner.
+	minCommonDuration = 2 * ir.Second
 	// A transaction passes if limited queues carry less than minLimitedFraction of it and are at most maxToleratedDelay late.
 	// A refusal would delay far more messages than those queues do.
 	minLimitedFraction, maxToleratedDelay = 0.25, 6 * ir.Second
@@ -62,6 +65,8 @@ type Table struct {
 	now ir.Time
 	// outageOnset applies before outageUntil, and otherwise overloadOnset before overloadUntil.
 	outageUntil, overloadUntil ir.Time
+	// Many ledgers were late from commonSince to commonAt.
+	commonSince, commonAt ir.Time
 }
 
 // IsEmpty reports whether no queue has a limit or a recent hint.
@@ -89,6 +94,7 @@ func (t *Table) SetHints(ledger ir.LedgerID, hints []Hint, now ir.Time) {
 	} else if now < t.overloadUntil {
 		start = overloadOnset
 	}
+	start.isCommon = now.Sub(t.commonAt) <= quietTimeout && t.commonAt.Sub(t.commonSince) >= minCommonDuration
 	for _, hint := range hints {
 		l := t.openLimiter(hint.Queue, now)
 		if l.isListed = true; l.hint.Time != hint.Time {
@@ -105,6 +111,14 @@ func (t *Table) SetHints(ledger ir.LedgerID, hints []Hint, now ir.Time) {
 
 // RecordOutage notes that a link anywhere in the network has stopped or resumed.
 func (t *Table) RecordOutage(now ir.Time) { t.outageUntil = now.Add(outageDuration) }
+
+// RecordCommonDelay notes that so many ledgers are late that they share the cause.
+func (t *Table) RecordCommonDelay(now ir.Time) {
+	if now.Sub(t.commonAt) > quietTimeout {
+		t.commonSince = now
+	}
+	t.commonAt = now
+}
 
 // Advance must be called a few times per second.
 func (t *Table) Advance(now ir.Time) {

@@ -152,3 +152,41 @@ func TestSecondQueueOfAnOverloadIsLimitedSooner(t *testing.T) {
 	m.run(40 * ir.Second)
 	expectAtMost(t, "the time to the second limit", getSecond(second.refused[0].time)-25, getSecond(first.refused[0].time)-5-0.4)
 }
+
+// A ledger on a full disk commits nothing for seconds, so almost all of its hints are blocked.
+func TestCommonDelayLimitsALateLedgerWithoutEvidenceOfGrowth(t *testing.T) {
+	ledger, link := Queue{Kind: KindCommit, Ledger: 1}, Queue{Kind: KindLink, Ledger: 1, Link: 2}
+	for name, test := range map[string]struct {
+		queue                    Queue
+		commonDuration, maxDelay ir.Duration
+		expectsRefusal           bool
+	}{
+		"a lasting common delay":    {ledger, 4000, 4000, true},
+		"a single late ledger":      {ledger, 0, 4000, false},
+		"a short stall of many":     {ledger, 1800, 4000, false},
+		"a delay below normalOnset": {ledger, 4000, 1400, false},
+		"a blocked link":            {link, 4000, 4000, false},
+	} {
+		var table Table
+		table.RecordOutage(modelStart)
+		loads, isRefused := []Load{{Queue: test.queue, Cost: 100, Reach: 500}}, false
+		for elapsed := MinDelay; elapsed < 4000; elapsed += modelStep {
+			now := modelStart.Add(elapsed)
+			if elapsed%250 == 0 {
+				if elapsed <= test.commonDuration {
+					table.RecordCommonDelay(now)
+				}
+				table.SetHints(1, []Hint{{test.queue, now, min(elapsed, test.maxDelay), true, Arrivals{Rate: 4000, Share: 500}}}, now)
+				table.Advance(now)
+			}
+			if table.Check("client", loads, 100, now) != nil {
+				isRefused = true
+			} else {
+				table.Charge("client", loads, now)
+			}
+		}
+		if isRefused != test.expectsRefusal {
+			t.Errorf("%s: isRefused is %t after 4 s, expected %t", name, isRefused, test.expectsRefusal)
+		}
+	}
+}

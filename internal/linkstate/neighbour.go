@@ -172,7 +172,7 @@ func (s *session) measureLink(progress linkProgress) sample {
 	}
 	return sample{
 		deliveryQueue: {position: progress.Sequence, delay: progress.Overdue},
-		claimQueue:    measureQueue(s.gateway.FindLastBatch(progress.link, progress.ClaimedHeight)),
+		claimQueue:    measureQueue(max(s.gateway.FindLastBatch(progress.link, progress.ClaimedHeight), progress.Sequence)),
 	}
 }
 

@@ -12,7 +12,7 @@ const (
 	// signalDelay is the time in which a change of a ledger's load reaches the leader of any other.
 	signalDelay = ir.Second
 	// A rate grows slowGrowthDivisor times more slowly near the capacity: while a ledger is busy, and for
-	// slowGrowthDelayCount feedback delays after a queue.
+	// slowGrowthDelayCount feedback delays after a queue that no busy ledger has followed.
 	slowGrowthDivisor, slowGrowthDelayCount = 6, 6
 	// reductionPercent of a rate remains after each feedback delay with a queue.
 	reductionPercent = 75
@@ -47,6 +47,9 @@ type Rate struct {
 // Adjust applies load, and returns the units per second that the caller may use from now on.
 func (r *Rate) Adjust(load ir.Load, now ir.Time, limits Limits) int64 {
 	elapsed := now.Sub(r.AdjustedAt)
+	if load == ir.LoadBusy && elapsed >= AdjustmentInterval { // The end of this signal shows when the capacity is free again.
+		r.QueuedAt = 0
+	}
 	switch {
 	case r.PerSecond == 0:
 		if load != ir.LoadQueued {

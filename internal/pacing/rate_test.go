@@ -79,3 +79,21 @@ func TestRateStaysWithinItsLimits(t *testing.T) {
 		}
 	}
 }
+
+// A source with 12 s of finality has a feedback delay of 14 s, so slow growth after a queue lasts for 84 s.
+func TestRateGrowsFastOnceTheBusyLedgersOfAQueueAreIdle(t *testing.T) {
+	limits := Limits{Initial: 1000, Min: 32, Max: 1 << 20, FeedbackDelay: 14 * ir.Second}
+	rate, now := Rate{}, ir.Time(1_000_000)
+	applyLoad := func(load ir.Load, duration ir.Duration) int64 {
+		for end := now.Add(duration); now < end; now = now.Add(AdjustmentInterval) {
+			rate.UsedCount = rate.Adjust(load, now, limits)
+		}
+		return rate.PerSecond
+	}
+	applyLoad(ir.LoadBusy, 5*ir.Second)
+	applyLoad(ir.LoadQueued, ir.Second)
+	busyRate := applyLoad(ir.LoadBusy, 5*ir.Second)
+	if idleRate := applyLoad(ir.LoadLow, limits.FeedbackDelay); 10*idleRate < 19*busyRate {
+		t.Errorf("the rate grows from %d to %d in one FeedbackDelay without load, expected a doubling", busyRate, idleRate)
+	}
+}

@@ -98,6 +98,9 @@ func (b *backlog) adjustSpeed(report *ir.LoadReport, profile *registry.Profile, 
 			limits.FeedbackDelay = max(limits.FeedbackDelay, pacing.GetFeedbackDelay(profile.To.FinalityDelay, later.To.FinalityDelay))
 		}
 	}
+	if report.HasCommonDelay(len(current.Records().Ledgers)) {
+		load = ir.LoadQueued
+	}
 	if load == ir.LoadBusy {
 		limits.Initial = initialBusySpeed
 	}

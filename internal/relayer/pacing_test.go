@@ -52,6 +52,7 @@ links:
 		"another path":    {ir.LoadReport{QueuedLinks: []ir.LinkID{otherLink}, LateLedgers: []ir.LedgerID{c}}, 8 * initialSpeed, maxSpeed},
 		"a busy ledger":   {ir.LoadReport{BusyLedgers: []ir.LedgerID{b}}, initialBusySpeed + 1, 3 * initialSpeed},
 		"a late receiver": {ir.LoadReport{LateLedgers: []ir.LedgerID{hub}}, minSpeed, minSpeed},
+		"a common delay":  {ir.LoadReport{LateLedgers: []ir.LedgerID{5, 6, 7, 8}}, minSpeed, minSpeed},
 		"a later queue":   {ir.LoadReport{QueuedLinks: []ir.LinkID{laterLink}}, minSpeed, minSpeed},
 	} {
 		var paced backlog

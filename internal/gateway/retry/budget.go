@@ -119,6 +119,9 @@ func (s *Scheduler) ApplyLoadReport(report *ir.LoadReport) {
 func (s *Scheduler) GetLoadReport() *ir.LoadReport { return &s.state.Load }
 
 func (s *Scheduler) getLinkLoad(id ir.LinkID) ir.Load {
+	if s.state.Load.HasCommonDelay(int(s.getLedgerCount())) {
+		return ir.LoadQueued
+	}
 	profile := s.block.Registry.GetProfile(id)
 	return s.state.Load.GetLinkLoad(id, profile.From.ID, profile.To.ID)
 }

@@ -47,6 +47,15 @@ func TestStateOfAMessage(t *testing.T) {
 			f.reportFault(ir.LinkStalled, 0, "hub")
 			f.runBlocks(maxDelayedSilence - ir.Second)
 		}, "held: hub"},
+		"behind a stop, while many ledgers are late": {func(f *fixture) {
+			f.ApplyLoadReport(&ir.LoadReport{LateLedgers: []ir.LedgerID{5, 6, 7, 8}})
+			f.reportFault(ir.LinkStalled, 0, "hub")
+			f.runBlocks(maxDelayedSilence - ir.Second)
+		}, "held: hub"},
+		"behind a stop, while a few other ledgers are late": {func(f *fixture) {
+			f.ApplyLoadReport(&ir.LoadReport{LateLedgers: []ir.LedgerID{5, 6, 7}})
+			f.reportFault(ir.LinkStalled, 0, "hub")
+		}, "sent: hub twin"},
 		"behind a stop, after a queue on the other path": {func(f *fixture) {
 			f.reportQueues("twin")
 			f.reportFault(ir.LinkStalled, 0, "hub")
