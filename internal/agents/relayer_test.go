@@ -266,3 +266,21 @@ func TestRelayerBacksOffWhenSubmissionsVanish(t *testing.T) {
 		t.Errorf("the relayers made %d submissions in 10 s, expected 1 to 100", droppedCount)
 	}
 }
+
+// An overloaded receiver answers a poll after seconds, and its leader changes often.
+func TestRelayerResumesItsWindowAfterALeaderChange(t *testing.T) {
+	const answerDelay = 400 * time.Millisecond
+	f := newSilentFixture(t, lightclient.Name, 0, sendInterval)
+	members := f.Registry.GetValidators(destination).Members
+	f.World.Crash(f.profile.From.Relayers[1])
+	for _, member := range members {
+		f.World.SetLinkDelay(member, f.profile.From.Relayers[0], answerDelay)
+	}
+	f.send(2 * time.Second)
+	leader := f.GetLeader(destination)
+	f.World.Partition([]string{leader}, slices.DeleteFunc(slices.Clone(members), func(name string) bool { return name == leader }))
+	for range 12 {
+		f.send(time.Second)
+		t.Log(f.savedCount, f.getOverview(destination).Totals.Executed)
+	}
+}

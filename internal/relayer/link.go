@@ -48,6 +48,8 @@ type link struct {
 	isSynced bool
 	// sentCount entries at the front of the queue are submitted; window bounds it.
 	sentCount, window int
+	// resumedWindow is the window from before a change of the receiver's leader, until the next one admits a batch.
+	resumedWindow int
 	// round increases when the submitted entries are taken back, which voids their refusals.
 	round uint64
 	// highestSent is the highest sequence that was ever submitted.
@@ -159,6 +161,11 @@ func (l *link) handleRefusal(err *ir.Error) {
 	l.lastFailure.RecordError(err, true, l.host.Env.Elapsed())
 	l.takeBackSubmissions()
 	l.pacer.backlog = nil
+	// A change of the leader says nothing about the capacity. An overloaded receiver answers a poll after seconds, so a
+	// window that doubled from 1 would not reach the link's rate before the next change.
+	if l.resumedWindow = max(l.resumedWindow, l.window); err.Code != ir.CodeNotLeader {
+		l.resumedWindow = 0
+	}
 	l.isSynced, l.isBackingOff, l.window = false, true, 1
 	backoff := min(max(2*l.backoff, minBackoff), maxBackoff)
 	if backoff == maxBackoff && l.backoff < maxBackoff {
@@ -210,7 +217,7 @@ func (l *link) handleProgress(progress linkquery.Inbound, polled poll) {
 	case hasAdvanced:
 		l.dropEntries(int(min(head-l.base, uint64(len(l.entries)))))
 		l.backoff = 0
-		l.window = min(2*l.window, maxWindow)
+		l.window, l.resumedWindow = min(max(2*l.window, l.resumedWindow), maxWindow), 0
 		l.hasLostSubmissions, l.lastFailure = false, agent.Failure{}
 	}
 	l.base, l.final, l.isSynced = head, progress.Final, true
