@@ -277,10 +277,11 @@ func TestRelayerResumesItsWindowAfterALeaderChange(t *testing.T) {
 		f.World.SetLinkDelay(member, f.profile.From.Relayers[0], answerDelay)
 	}
 	f.send(2 * time.Second)
-	leader := f.GetLeader(destination)
-	f.World.Partition([]string{leader}, slices.DeleteFunc(slices.Clone(members), func(name string) bool { return name == leader }))
-	for range 12 {
-		f.send(time.Second)
-		t.Log(f.savedCount, f.getOverview(destination).Totals.Executed)
+	f.World.Partition(members[:1], members[1:2], members[2:3], members[3:])
+	f.send(3 * time.Second)
+	f.World.Heal()
+	f.send(2 * time.Second)
+	if executedCount := f.getOverview(destination).Totals.Executed; executedCount+10 < f.savedCount {
+		t.Errorf("%d of %d messages have executed 2 s after the partition, expected all but 10", executedCount, f.savedCount)
 	}
 }

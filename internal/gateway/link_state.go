@@ -38,6 +38,11 @@ func (g *Gateway) GetLimits() *congestion.Table { return g.admission.GetLimits()
 // SetCurrentLoad implements linkstate.Gateway.
 func (g *Gateway) SetCurrentLoad(report ir.LoadReport) { g.admission.SetCurrentLoad(report) }
 
+// SetPendingFaults implements linkstate.Gateway.
+func (g *Gateway) SetPendingFaults(links []ir.LinkID, now ir.Time) {
+	g.admission.SetPendingFaults(links, now)
+}
+
 // GetCurrentLoad implements linkquery.Server.
 func (g *Gateway) GetCurrentLoad() *ir.LoadReport { return g.admission.GetCurrentLoad() }
 

@@ -49,6 +49,8 @@ type Gateway interface {
 	GetArrivals(link ir.LinkID, now ir.Time) congestion.Arrivals
 	// GetLimits returns the table by which the leader refuses sends.
 	GetLimits() *congestion.Table
+	// SetPendingFaults sets the links with a logged fault that is not applied yet, in order.
+	SetPendingFaults(links []ir.LinkID, now ir.Time)
 	// SetCurrentLoad sets what the leader tells relayers. GetLoggedLoad returns the last applied report.
 	SetCurrentLoad(report ir.LoadReport)
 	GetLoggedLoad() *ir.LoadReport

@@ -40,6 +40,7 @@ func (*fixture) GetNextBatchTime(ir.LinkID, uint64) ir.Time             { return
 func (*fixture) FindLastBatch(ir.LinkID, uint64) uint64                 { return 0 }
 func (*fixture) ListLinkReports() []ir.LinkReport                       { return nil }
 func (*fixture) GetLags() (_, _ statemachine.Lag)                       { return }
+func (*fixture) SetPendingFaults([]ir.LinkID, ir.Time)                  {}
 func (*fixture) SetCurrentLoad(ir.LoadReport)                           {}
 func (*fixture) GetLoggedLoad() *ir.LoadReport                          { return &ir.LoadReport{} }
 func (*fixture) GetArrivals(ir.LinkID, ir.Time) (_ congestion.Arrivals) { return }

@@ -107,6 +107,7 @@ func (s *session) logReports() {
 	for _, report := range s.gateway.ListLinkReports() {
 		table[reportKey{report.Link, report.Reporter}] = report
 	}
+	defer s.setPendingFaults(maps.Clone(table))
 	maps.Copy(table, s.logged)
 	var changes []ir.LinkReport
 	for key, report := range table {
@@ -145,4 +146,15 @@ func (s *session) logReports() {
 			s.logged[reportKey{report.Link, report.Reporter}] = report
 		}
 	}
+}
+
+// setPendingFaults tells the gateway the links with a logged fault that applied, the ledger's table, lacks.
+func (s *session) setPendingFaults(applied map[reportKey]ir.LinkReport) {
+	var links []ir.LinkID
+	for key, report := range s.logged {
+		if report.Fault != 0 && applied[key].Fault == 0 {
+			links = append(links, key.link)
+		}
+	}
+	s.gateway.SetPendingFaults(sortUnique(links), s.now)
 }

@@ -19,12 +19,18 @@ const loadInterval = 100 * time.Millisecond
 // startSquare links alpha to gamma over beta, and 50 ms slower over delta. hubLink has the options of the link beta-gamma.
 func startSquare(t *testing.T, hubLink string) *pair {
 	t.Helper()
+	return startSquareWithFinality(t, hubLink, "200")
+}
+
+// startSquareWithFinality is startSquare with sourceFinality as the finality_delay_ms of alpha.
+func startSquareWithFinality(t *testing.T, hubLink, sourceFinality string) *pair {
+	t.Helper()
 	t.Parallel()
 	n := &pair{t: t}
 	description, err := topology.Parse([]byte(`
 clients: [{name: other}]
 ledgers:
-  - {name: alpha, replicas: 4, finality_delay_ms: 200}
+  - {name: alpha, replicas: 4, finality_delay_ms: ` + sourceFinality + `}
   - {name: beta, replicas: 4, finality_delay_ms: 200}
   - {name: gamma, replicas: 4, finality_delay_ms: 200}
   - {name: delta, replicas: 4, finality_delay_ms: 250}
@@ -146,5 +152,44 @@ func TestTwoLedgersThatOverloadEachOtherKeepWorkingAndDrain(t *testing.T) {
 	}
 	if !n.World.RunUntil(isSettled, time.Minute) {
 		t.Errorf("the loads %+v have not settled in a minute", loads)
+	}
+}
+
+func TestSourceWithALongFinalityRefusesNothingForASlowLinkThatItHasLeft(t *testing.T) {
+	for name, test := range map[string]struct {
+		via            []ir.LedgerID
+		expectsRefusal bool
+	}{"another path": {nil, false}, "a pinned path": {[]ir.LedgerID{alpha, beta, gamma}, true}} {
+		t.Run(name, func(t *testing.T) {
+			n := startSquareWithFinality(t, "", "12000")
+			var nextSubmissionAt time.Duration
+			n.World.Filter = func(_, to string, frame []byte) bool {
+				if clientwire.Kind(frame[0]) != clientwire.KindSubmit || !slices.Contains(n.Registry.GetValidators(beta).Members, to) {
+					return true
+				}
+				isDue := n.World.Elapsed() >= nextSubmissionAt
+				if isDue {
+					nextSubmissionAt = n.World.Elapsed() + 300*time.Millisecond
+				}
+				return isDue
+			}
+			// The neighbour beta applies the report of the slow link about one finality delay before alpha does.
+			isReported := func(id ir.LedgerID) bool { return len(n.GetGateway(id).ListLinkReports()) > 0 }
+			var before, pending offeredLoad
+			for step := 0; !isReported(alpha); step++ {
+				load := &before
+				if step > 400 {
+					t.Fatal("alpha has applied no report after 40 s")
+				} else if isReported(beta) {
+					load = &pending
+				}
+				n.offerLoad(load, alpha, 50, &ir.Send{Destination: gamma, Application: inbox.Name, Via: test.via})
+				n.World.RunFor(loadInterval)
+			}
+			if (pending.refusedCount > 0) != test.expectsRefusal {
+				t.Errorf("%d messages were refused while the report was pending, and expectsRefusal is %t: %v",
+					pending.refusedCount, test.expectsRefusal, pending.lastRefusal)
+			}
+		})
 	}
 }

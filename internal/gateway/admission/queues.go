@@ -14,6 +14,7 @@ import (
 // Paths is the part of source.Source that admission reads.
 type Paths interface {
 	PredictPath(client string, send *ir.Send) ir.Path
+	PredictAlternate(client string, send *ir.Send, maxFloor ir.Duration, isUsable func(ir.Path) bool) ir.Path
 	FindPath(id ir.MessageID) ir.Path
 	SharesRateLimits() bool
 }
@@ -22,6 +23,7 @@ type Paths interface {
 type queueView struct {
 	limits congestion.Table
 	load   ir.LoadReport
+	faults pendingFaults
 	// meters has one for each outbound link, and the ledger's under link 0.
 	meters map[ir.LinkID]*congestion.Meter
 	// charged has what the pending transactions were charged under a limit, or for their calls.
@@ -76,7 +78,7 @@ func (p *pathLoads) addLoads(added pathLoads, factor float64) {
 }
 
 func (c *Controller) predictSend(client string, send *ir.Send) pathLoad {
-	return pathLoad{path: c.parts.Paths.PredictPath(client, send), count: 1, cost: congestion.GetCost(len(send.Payload))}
+	return pathLoad{path: c.predictPath(client, send), count: 1, cost: congestion.GetCost(len(send.Payload))}
 }
 
 // admitLoads refuses a new transaction whose client is over its rate at a queue ahead, and otherwise counts it. The

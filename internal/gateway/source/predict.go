@@ -44,11 +44,7 @@ func (s *Source) FindPath(id ir.MessageID) ir.Path {
 // PredictPath returns the path that client's send would take now, or the zero path if there is none. It is for a leader's
 // admission, so it changes no replicated state and counts no work.
 func (s *Source) PredictPath(client string, send *ir.Send) ir.Path {
-	id := ir.Stream{Source: s.block.LedgerID, Destination: send.Destination, Application: send.Application}
-	key := backlog.Key{
-		Owner: client, Sender: client, Policy: send.Policy, Via: send.Via,
-		TimeoutClass: backlog.GetTimeoutClass(cmp.Or(send.Timeout, ir.DefaultTimeout)),
-	}
+	id, key := s.describeSend(client, send)
 	if stream := s.outStreams.Get(id); stream != nil {
 		for _, group := range stream.Retry.Groups {
 			if group.IsEqual(&key) && !group.IsRouteStale {
@@ -70,6 +66,33 @@ func (s *Source) PredictPath(client string, send *ir.Send) ir.Path {
 	route, _ := routing.FindPreferred(current, request) // Apply reports the error.
 	if isDefault {
 		cache.paths[id] = route.Path
+	}
+	return route.Path
+}
+
+func (s *Source) describeSend(client string, send *ir.Send) (ir.Stream, backlog.Key) {
+	id := ir.Stream{Source: s.block.LedgerID, Destination: send.Destination, Application: send.Application}
+	key := backlog.Key{
+		Owner: client, Sender: client, Policy: send.Policy, Via: send.Via,
+		TimeoutClass: backlog.GetTimeoutClass(cmp.Or(send.Timeout, ir.DefaultTimeout)),
+	}
+	return id, key
+}
+
+// PredictAlternate returns the fastest path of client's send that has at most maxFloor and isUsable, or the zero path. Like
+// PredictPath, it changes no replicated state and counts no work.
+func (s *Source) PredictAlternate(client string, send *ir.Send, maxFloor ir.Duration, isUsable func(ir.Path) bool) ir.Path {
+	id, key := s.describeSend(client, send)
+	request := key.NewRouteRequest(s.block, id)
+	request.CountSteps = nil
+	route, ok := routing.FindAlternate(s.block.Registry, request, maxFloor, func(route routing.Route) int {
+		if isUsable(route.Path) {
+			return 0
+		}
+		return 1
+	})
+	if !ok || !isUsable(route.Path) {
+		return ir.Path{}
 	}
 	return route.Path
 }
