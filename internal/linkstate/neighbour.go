@@ -170,6 +170,7 @@ func (s *session) measureLink(progress linkProgress) sample {
 	if profile.Link.ChallengeWindow == 0 {
 		return sample{deliveryQueue: measureQueue(progress.Sequence)}
 	}
+	// ClaimedHeight can be below a batch that is admitted and not final, which would seem to have lacked a claim for a window.
 	return sample{
 		deliveryQueue: {position: progress.Sequence, delay: progress.Overdue},
 		claimQueue:    measureQueue(max(s.gateway.FindLastBatch(progress.link, progress.ClaimedHeight), progress.Sequence)),
