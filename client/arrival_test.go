@@ -145,6 +145,24 @@ func TestListShowsAWithheldMessageAtItsSource(t *testing.T) {
 	}
 }
 
+func TestWithheldMessageHasAPathAndAnAgeButNoAttempt(t *testing.T) {
+	savedAt := &timestamppb.Timestamp{Seconds: 3600}
+	sdk := startPendingMessage(t, "", func(m *pendingMessage) {
+		m.destination.Reset()
+		m.source.Withheld, m.source.SavedAt = true, savedAt
+	})
+	listed, _, err := sdk.ReadUnsettledPage(t.Context(), client.MessageFilter{Source: "A", Via: []string{"B"}}, nil, 10)
+	mustSucceed(t, err)
+	if len(listed) != 1 {
+		t.Fatalf("the list via B has %d messages, expected 1", len(listed))
+	}
+	for _, status := range []*client.Status{listed[0], getStatus(t, sdk, "A/C/inbox/2")} {
+		if len(status.Attempts) != 0 || len(status.Hops) != 2 || !status.SavedAt.Equal(savedAt.AsTime()) {
+			t.Errorf("the status is %+v, expected no attempt, 2 hops and SavedAt %v", status, savedAt.AsTime())
+		}
+	}
+}
+
 func TestDecisionThatTheDestinationLostIsAnUnknownOutcome(t *testing.T) {
 	sdk := startPendingMessage(t, "", func(m *pendingMessage) {
 		m.destination = &hopgatev1.GetDestinationStatusResponse{Verdict: ir.VerdictUnknown.String()}

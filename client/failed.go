@@ -151,7 +151,7 @@ func (s *failureScan) matchFailure(header *ir.Header, verdict ir.Verdict, decide
 		filter.Sender = ""
 	}
 	if current.GetLedgerName(id.Source) != s.filter.Source || id.Sequence < s.filter.MinSequence ||
-		current.GetLedgerName(id.Destination) != s.filter.Destination || !filter.matchStatus(status) ||
+		current.GetLedgerName(id.Destination) != s.filter.Destination || !filter.matchStatus(status, nil) ||
 		s.filter.Application != "" && id.Application != s.filter.Application {
 		return nil
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/fallowmere/hopgate/ir"
@@ -120,7 +121,10 @@ type Status struct {
 	// Hops is the path of the deciding or the latest attempt. It is empty after pruning, and if the
 	// only ledger that knows it is unreachable.
 	Hops []Hop `json:"hops"`
-	// Attempts holds the first and the latest attempt of a pending message, or the deciding one.
+	// SavedAt is when the source saved a pending message.
+	SavedAt time.Time `json:"saved_at,omitzero"`
+	// Attempts holds the first and the latest attempt of a pending message, or the deciding one. It omits an attempt
+	// that was never sent, so it is empty while the source withholds the message. Hops is then the planned path.
 	Attempts []Attempt `json:"attempts,omitempty"`
 	// FollowsFirstAttempt is set if Hops and ExpectedBy are those of the first attempt, because that is in transit
 	// and is expected before the latest one.
@@ -225,8 +229,13 @@ func convertSourceStatus(source *hopgatev1.SourceStatus) *Status {
 	status.ExpectedBy = convertTime(source.ExpectedBy)
 	status.Cancelling, status.Caller = source.Cancelling, source.Caller
 	for _, attempt := range source.Attempts {
-		status.Attempts = append(status.Attempts, convertAttempt(attempt))
+		if !source.Withheld {
+			status.Attempts = append(status.Attempts, convertAttempt(attempt))
+		}
 		status.Hops = convertPath(attempt.Path)
+	}
+	if len(source.Attempts) > 0 { // A replica without saved_at always lists the first attempt.
+		status.SavedAt = convertTime(cmp.Or(source.SavedAt, source.Attempts[0].Time))
 	}
 	if source.NeedsResolution {
 		status.NeedsResolution, status.OutcomeUnknown, status.Late = true, true, true

@@ -40,16 +40,17 @@ type MessageFilter struct {
 	UnknownOnly bool `json:"unknown,omitempty"`
 }
 
-// matchStatus applies the fields that no ledger applies.
-func (f *MessageFilter) matchStatus(status *Status) bool {
+// matchStatus applies the fields that no ledger applies. attempts includes the planned attempt of a withheld message.
+func (f *MessageFilter) matchStatus(status *Status, attempts []*hopgatev1.Attempt) bool {
 	if f.Sender != "" && cmp.Or(status.Sender, status.Caller) != f.Sender ||
 		f.Channel != "" && status.Channel != f.Channel {
 		return false
 	}
-	return len(f.Via) == 0 || slices.ContainsFunc(status.Attempts, func(attempt Attempt) bool {
-		reversed := slices.Clone(attempt.Path)
+	return len(f.Via) == 0 || slices.ContainsFunc(attempts, func(attempt *hopgatev1.Attempt) bool {
+		path := convertAttempt(attempt).Path
+		reversed := slices.Clone(path)
 		slices.Reverse(reversed)
-		return containsSubpath(attempt.Path, f.Via) || containsSubpath(reversed, f.Via)
+		return containsSubpath(path, f.Via) || containsSubpath(reversed, f.Via)
 	})
 }
 
@@ -169,7 +170,7 @@ func (t *listTracer) readPage(
 	}
 	var sources []*hopgatev1.SourceStatus
 	for _, source := range response.Messages {
-		if status := convertSourceStatus(source); filter.matchStatus(status) {
+		if status := convertSourceStatus(source); filter.matchStatus(status, source.Attempts) {
 			matches, sources = append(matches, status), append(sources, source)
 			for _, link := range getLatestAttempt(source).GetPath() {
 				t.arrivals.prefetchLink(ctx, ir.LinkID(link.Id))

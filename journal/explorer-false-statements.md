@@ -21,8 +21,12 @@
 
 **Cost.** Up to 100 more reads for a page of ordered messages.
 
-## Open: a withheld first attempt
+## A withheld first attempt
 
 `TestBrowser` failed once: a message that was cancelled right after `link resume` ended as `cancelled`, although its page had counted down to the delivery. The source still took the link for stopped, and had withheld the first attempt.
 The verdict was right, and the page was not. The source reported `withheld` only while there was no later attempt, and stored no record that the first one was never sent. It [now does](promise-check-overload.md).
 The browser case is about a delivery that is under way, so it now runs before the link's first fault, with the same assertions.
+It stays there: a withheld message that is cancelled rightly has no countdown and does not execute.
+
+With that record alone, the unsent attempt was still listed, and the explorer said "The message was sent over" its path. The source now omits it once a later one exists, and `saved_at` replaces its time as the message's age.
+An empty list for a message that is still withheld was rejected for the API: `hopgate messages` of 635ed7f indexes the first attempt, and would panic during an outage. The API keeps the planned attempt beside `withheld`, and the Go SDK omits it.

@@ -33,6 +33,6 @@ message's flight, which does not last. So:
 
 The source now keeps the set `FirstUnsent` until the settlement. `withheld` follows from it, and the API omits `expected_by` of such an attempt, without which neither SDK follows it. The set is not part of a block's digest.
 A flag in the message's record would have needed the decision before the record is appended, and another record format. On three ledgers, the first and the last case showed in 2 of 2 runs before the fix and in 0 of 1 after it.
-`TestStatusMarksAFirstAttemptThatWasNeverSent`, `TestUnsentFirstAttemptHasNoExpectedTime` and `TestListShowsAWithheldMessageAtItsSource` fail without it.
+`TestStatusOmitsAFirstAttemptThatWasNeverSent`, `TestUnsentFirstAttemptHasNoExpectedTime` and `TestListShowsAWithheldMessageAtItsSource` fail without it.
 
-Two imprecisions remain. The SDK of 635ed7f does not know `withheld`, and still traces such a message's block. And "an earlier attempt may arrive sooner" also appears when the only earlier one was withheld.
+The SDK of 635ed7f does not know `withheld`, and still traces such a message's block. An unsent attempt was also still listed, which [a later change](explorer-false-statements.md#a-withheld-first-attempt) ended.

@@ -104,13 +104,14 @@ func (c converter) convertSourceStatus(status inspect.SourceStatus) *hopgatev1.S
 		closedBy = c.FormatMessageID(ir.MessageID{Stream: status.Header.ID.Stream, Sequence: status.ChannelClosedBy})
 	}
 	attempts := convertAll(status.Attempts, c.convertAttempt)
-	if status.IsFirstUnsent { // A client follows the first attempt only if that is expected to arrive.
+	if status.IsWithheld {
 		attempts[0].ExpectedBy = nil
 	}
 	return &hopgatev1.SourceStatus{
 		Id:         id,
 		Header:     convertHeader(&status.Header, status.PayloadSize),
 		Attempts:   attempts,
+		SavedAt:    convertTime(status.SavedAt),
 		Cancelling: status.Cancelling,
 		ExpectedBy: convertTime(status.ExpectedBy),
 		SettleBy:   convertTime(status.SettleBy),

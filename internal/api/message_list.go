@@ -171,7 +171,7 @@ func (l *messageLister) addUnsettled(ctx context.Context) *ir.Error {
 	}
 	for index := range page.Statuses {
 		status := &page.Statuses[index]
-		header, sentAt := &status.Header, status.Attempts[0].Time
+		header, sentAt := &status.Header, status.SavedAt
 		if l.isFull() {
 			return nil
 		}

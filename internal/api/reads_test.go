@@ -186,7 +186,6 @@ func TestFailedLoadIsRetriedOnTheActor(t *testing.T) {
 	}
 }
 
-// Both SDKs follow a first attempt only if it has expected_by.
 func TestUnsentFirstAttemptHasNoExpectedTime(t *testing.T) {
 	f := newReadFixture(t)
 	source, destination := f.network.GetLedger("A"), f.network.GetLedger("B")
@@ -194,10 +193,10 @@ func TestUnsentFirstAttemptHasNoExpectedTime(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, status.IsFirstUnsent = range []bool{false, true} {
+	for _, status.IsWithheld = range []bool{false, true} {
 		first := converter{f.network.Registry}.convertSourceStatus(status).Attempts[0]
-		if (first.ExpectedBy == nil) != status.IsFirstUnsent {
-			t.Errorf("with IsFirstUnsent %t, expected_by is %v", status.IsFirstUnsent, first.ExpectedBy)
+		if (first.ExpectedBy == nil) != status.IsWithheld {
+			t.Errorf("with IsWithheld %t, expected_by is %v", status.IsWithheld, first.ExpectedBy)
 		}
 	}
 }

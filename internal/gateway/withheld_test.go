@@ -71,20 +71,22 @@ func TestHubThatStopsAgainAndAgainCausesOneRoundOfResends(t *testing.T) {
 }
 
 // A client traces an attempt by the height of its block, which would lead it to a batch without the message.
-func TestStatusMarksAFirstAttemptThatWasNeverSent(t *testing.T) {
+func TestStatusOmitsAFirstAttemptThatWasNeverSent(t *testing.T) {
 	f := newTwinHubFixture(t)
 	sent := f.alpha.Send(1, newSend(beta))[0]
-	expectEqual(t, "IsFirstUnsent before the outage", f.getSourceStatus(sent).IsFirstUnsent, false)
+	expectEqual(t, "IsWithheld before the outage", f.getSourceStatus(sent).IsWithheld, false)
 	f.GetLedger("bypass").IsDown, f.beta.IsDown = true, true
 	f.runLoad(100*ir.Second, 1, newSend(beta))
 	cancelled := f.alpha.Send(1, newSend(beta))[0]
+	savedAt := f.getSourceStatus(cancelled).Attempts[0].Time
 	expired := f.alpha.Send(40, newTimedSend("", 10*ir.Second))
 	expectEqual(t, "the error of the cancellation", f.alpha.Execute(&ir.Cancel{ID: cancelled})[0].Err, nil)
 	f.Run(11 * ir.Second)
 
 	status := f.getSourceStatus(cancelled)
-	expectEqual(t, "the attempt count after a cancellation", len(status.Attempts), 2)
-	expectEqual(t, "IsFirstUnsent after a cancellation", status.IsFirstUnsent, true)
+	expectEqual(t, "the attempt count after a cancellation", len(status.Attempts), 1)
+	expectEqual(t, "the kind of the listed attempt", status.Attempts[0].Kind.String(), "cancel")
+	expectEqual(t, "SavedAt after a cancellation", status.SavedAt, savedAt)
 	expectEqual(t, "IsWithheld after a cancellation", status.IsWithheld, false)
 	status = f.getSourceStatus(expired[len(expired)-1])
 	expectEqual(t, "the attempt count after the deadline", len(status.Attempts), 1)

@@ -166,10 +166,12 @@ type SourceStatus struct {
 	NeedsResolution, IsResolved bool
 	// IsDeferred is set once the destination has reported the message, or one before it on its channel, as deferred.
 	IsDeferred bool
-	// IsFirstUnsent is set if the first attempt was not put on its link, and IsWithheld while there is no later one either.
-	IsFirstUnsent, IsWithheld bool
-	Cursor                    UnsettledCursor
-	// Attempts holds the first attempt and, if there is a later one, the last.
+	// IsWithheld is set while no attempt has been sent. Attempts then holds only the planned one.
+	IsWithheld bool
+	// SavedAt is the time of the block that saved the message.
+	SavedAt ir.Time
+	Cursor  UnsettledCursor
+	// Attempts holds the first attempt, if that was sent, and the last.
 	Attempts    []AttemptStatus
 	PayloadSize int
 	// Cancelling is set once a cancellation was requested, unless ChannelClosedBy is set.

@@ -67,9 +67,12 @@ func printUnsettled(
 ) error {
 	header := []string{"ID", "CHANNEL", "SENT", "LATEST ATTEMPT", "STATUS", "EXPECTED BY", "DEADLINE", "REASON"}
 	list := newListPrinter(c, header, func(status *client.Status) []any {
-		first, last := status.Attempts[0], status.Attempts[len(status.Attempts)-1]
+		latestTime := "-"
+		if count := len(status.Attempts); count > 0 {
+			latestTime = formatTime(status.Attempts[count-1].Time)
+		}
 		return []any{
-			status.ID, cmp.Or(status.Channel, "-"), formatTime(first.Time), formatTime(last.Time), formatState(status),
+			status.ID, cmp.Or(status.Channel, "-"), formatTime(status.SavedAt), latestTime, formatState(status),
 			formatTime(status.ExpectedBy), formatTime(status.Deadline), status.Reason,
 		}
 	})

@@ -26,7 +26,7 @@ func (s *Source) GetSourceStatus(id ir.MessageID) (inspect.SourceStatus, *ir.Err
 func (s *Source) describeUnsettled(stream *outStream, group group, sequence uint64) inspect.SourceStatus {
 	message := stream.LoadMessage(sequence)
 	status := inspect.SourceStatus{
-		Header: message.DecodeHeader(), Attempts: []inspect.AttemptStatus{message.First},
+		Header: message.DecodeHeader(), SavedAt: message.First.Time,
 		PayloadSize: len(message.Payload), Cancelling: stream.Cancelled.Contains(sequence),
 	}
 	if header := &status.Header; header.ChannelSequence > 1 {
@@ -44,8 +44,11 @@ func (s *Source) describeUnsettled(stream *outStream, group group, sequence uint
 	if requested := stream.LoadRequestedAttempt(sequence); requested.Time >= last.Time {
 		last = requested
 	}
-	status.IsFirstUnsent = stream.FirstUnsent.Contains(sequence)
-	status.IsWithheld = status.IsFirstUnsent && last.Number == 1
+	isFirstUnsent := stream.FirstUnsent.Contains(sequence)
+	status.IsWithheld = isFirstUnsent && last.Number == 1
+	if !isFirstUnsent || status.IsWithheld {
+		status.Attempts = append(status.Attempts, message.First)
+	}
 	if last.Number > 1 {
 		last.Kind = stream.GetPastAttemptKind(sequence, last)
 		status.Attempts = append(status.Attempts, last)

@@ -125,7 +125,7 @@ func (s *Source) ReadUnsettledPage(
 		switch {
 		case !filter.OverdueOnly || group.IsSettlement || oldest.status.OverdueAt < now:
 			page.Statuses = append(page.Statuses, *oldest.status)
-		case now.Sub(oldest.status.Attempts[0].Time) <= retry.OverdueSlack:
+		case now.Sub(oldest.status.SavedAt) <= retry.OverdueSlack:
 			// No round trip is shorter, so the group's later messages are not overdue, whatever paths they took.
 			oldest.sequences.AndNot(&group.Unsettled)
 		default:

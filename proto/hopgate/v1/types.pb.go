@@ -433,7 +433,7 @@ type SourceStatus struct {
 	// Empty until the source has learned the outcome.
 	Verdict string  `protobuf:"bytes,2,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	Header  *Header `protobuf:"bytes,3,opt,name=header,proto3" json:"header,omitempty"`
-	// The first attempt and, if there is a later one, the last.
+	// The first attempt, if that was sent, and the last. It is never empty: see withheld.
 	Attempts   []*Attempt `protobuf:"bytes,4,rep,name=attempts,proto3" json:"attempts,omitempty"`
 	Cancelling bool       `protobuf:"varint,5,opt,name=cancelling,proto3" json:"cancelling,omitempty"`
 	// When the last attempt's outcome is final if nothing fails.
@@ -459,8 +459,10 @@ type SourceStatus struct {
 	ChannelClosedBy string `protobuf:"bytes,15,opt,name=channel_closed_by,json=channelClosedBy,proto3" json:"channel_closed_by,omitempty"`
 	// For a message that an application sent: the client whose call caused it, and whose share it uses, if any.
 	Caller string `protobuf:"bytes,16,opt,name=caller,proto3" json:"caller,omitempty"`
-	// Set while the message waits at its source, which has not put the first attempt on its link.
-	Withheld      bool `protobuf:"varint,17,opt,name=withheld,proto3" json:"withheld,omitempty"`
+	// Set while the source has sent no attempt. attempts then holds only the planned one, for its path.
+	Withheld bool `protobuf:"varint,17,opt,name=withheld,proto3" json:"withheld,omitempty"`
+	// The time of the block that saved the message.
+	SavedAt       *timestamppb.Timestamp `protobuf:"bytes,18,opt,name=saved_at,json=savedAt,proto3" json:"saved_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -612,6 +614,13 @@ func (x *SourceStatus) GetWithheld() bool {
 		return x.Withheld
 	}
 	return false
+}
+
+func (x *SourceStatus) GetSavedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.SavedAt
+	}
+	return nil
 }
 
 // OperationResult is the result of one operation of a transaction.
@@ -1951,7 +1960,7 @@ const file_hopgate_v1_types_proto_rawDesc = "" +
 	"\achannel\x18\x02 \x01(\tR\achannel\x12)\n" +
 	"\x10channel_sequence\x18\x03 \x01(\x04R\x0fchannelSequence\x126\n" +
 	"\bdeadline\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\x12!\n" +
-	"\fpayload_size\x18\x05 \x01(\rR\vpayloadSize\"\xf8\x04\n" +
+	"\fpayload_size\x18\x05 \x01(\rR\vpayloadSize\"\xaf\x05\n" +
 	"\fSourceStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\averdict\x18\x02 \x01(\tR\averdict\x12*\n" +
@@ -1975,7 +1984,8 @@ const file_hopgate_v1_types_proto_rawDesc = "" +
 	"max_age_ms\x18\x0e \x01(\x04R\bmaxAgeMs\x12*\n" +
 	"\x11channel_closed_by\x18\x0f \x01(\tR\x0fchannelClosedBy\x12\x16\n" +
 	"\x06caller\x18\x10 \x01(\tR\x06caller\x12\x1a\n" +
-	"\bwithheld\x18\x11 \x01(\bR\bwithheld\"\x80\x01\n" +
+	"\bwithheld\x18\x11 \x01(\bR\bwithheld\x125\n" +
+	"\bsaved_at\x18\x12 \x01(\v2\x1a.google.protobuf.TimestampR\asavedAt\"\x80\x01\n" +
 	"\x0fOperationResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.hopgate.v1.ErrorR\x05error\x12\x12\n" +
 	"\x04sent\x18\x02 \x03(\tR\x04sent\x12\x16\n" +
@@ -2145,30 +2155,31 @@ var file_hopgate_v1_types_proto_depIdxs = []int32{
 	21, // 9: hopgate.v1.SourceStatus.expected_by:type_name -> google.protobuf.Timestamp
 	21, // 10: hopgate.v1.SourceStatus.settle_by:type_name -> google.protobuf.Timestamp
 	21, // 11: hopgate.v1.SourceStatus.overdue_at:type_name -> google.protobuf.Timestamp
-	0,  // 12: hopgate.v1.OperationResult.error:type_name -> hopgate.v1.Error
-	21, // 13: hopgate.v1.Refusal.time:type_name -> google.protobuf.Timestamp
-	0,  // 14: hopgate.v1.Refusal.error:type_name -> hopgate.v1.Error
-	1,  // 15: hopgate.v1.Refusal.link:type_name -> hopgate.v1.Link
-	21, // 16: hopgate.v1.InboxGroup.progress_time:type_name -> google.protobuf.Timestamp
-	1,  // 17: hopgate.v1.OutboundLink.link:type_name -> hopgate.v1.Link
-	21, // 18: hopgate.v1.OutboundLink.oldest_time:type_name -> google.protobuf.Timestamp
-	1,  // 19: hopgate.v1.AvoidedLink.link:type_name -> hopgate.v1.Link
-	21, // 20: hopgate.v1.AvoidedLink.since:type_name -> google.protobuf.Timestamp
-	1,  // 21: hopgate.v1.CongestedQueue.link:type_name -> hopgate.v1.Link
-	1,  // 22: hopgate.v1.InboundLink.link:type_name -> hopgate.v1.Link
-	21, // 23: hopgate.v1.InboundLink.accepted_at:type_name -> google.protobuf.Timestamp
-	21, // 24: hopgate.v1.InboundLink.blocked_since:type_name -> google.protobuf.Timestamp
-	20, // 25: hopgate.v1.InboundLink.counters:type_name -> hopgate.v1.InboundLink.CountersEntry
-	21, // 26: hopgate.v1.InboundLink.window_end:type_name -> google.protobuf.Timestamp
-	21, // 27: hopgate.v1.Stream.oldest_time:type_name -> google.protobuf.Timestamp
-	21, // 28: hopgate.v1.Stream.overdue_since:type_name -> google.protobuf.Timestamp
-	21, // 29: hopgate.v1.StalledChannel.since:type_name -> google.protobuf.Timestamp
-	21, // 30: hopgate.v1.ApplicationState.deferred_since:type_name -> google.protobuf.Timestamp
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	21, // 12: hopgate.v1.SourceStatus.saved_at:type_name -> google.protobuf.Timestamp
+	0,  // 13: hopgate.v1.OperationResult.error:type_name -> hopgate.v1.Error
+	21, // 14: hopgate.v1.Refusal.time:type_name -> google.protobuf.Timestamp
+	0,  // 15: hopgate.v1.Refusal.error:type_name -> hopgate.v1.Error
+	1,  // 16: hopgate.v1.Refusal.link:type_name -> hopgate.v1.Link
+	21, // 17: hopgate.v1.InboxGroup.progress_time:type_name -> google.protobuf.Timestamp
+	1,  // 18: hopgate.v1.OutboundLink.link:type_name -> hopgate.v1.Link
+	21, // 19: hopgate.v1.OutboundLink.oldest_time:type_name -> google.protobuf.Timestamp
+	1,  // 20: hopgate.v1.AvoidedLink.link:type_name -> hopgate.v1.Link
+	21, // 21: hopgate.v1.AvoidedLink.since:type_name -> google.protobuf.Timestamp
+	1,  // 22: hopgate.v1.CongestedQueue.link:type_name -> hopgate.v1.Link
+	1,  // 23: hopgate.v1.InboundLink.link:type_name -> hopgate.v1.Link
+	21, // 24: hopgate.v1.InboundLink.accepted_at:type_name -> google.protobuf.Timestamp
+	21, // 25: hopgate.v1.InboundLink.blocked_since:type_name -> google.protobuf.Timestamp
+	20, // 26: hopgate.v1.InboundLink.counters:type_name -> hopgate.v1.InboundLink.CountersEntry
+	21, // 27: hopgate.v1.InboundLink.window_end:type_name -> google.protobuf.Timestamp
+	21, // 28: hopgate.v1.Stream.oldest_time:type_name -> google.protobuf.Timestamp
+	21, // 29: hopgate.v1.Stream.overdue_since:type_name -> google.protobuf.Timestamp
+	21, // 30: hopgate.v1.StalledChannel.since:type_name -> google.protobuf.Timestamp
+	21, // 31: hopgate.v1.ApplicationState.deferred_since:type_name -> google.protobuf.Timestamp
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_hopgate_v1_types_proto_init() }

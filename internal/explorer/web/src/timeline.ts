@@ -147,8 +147,8 @@ function renderTimeline(status: Status, proof: ValidProof | undefined, now: numb
     "timeline",
     renderStep(
       "done",
-      createElement("span", "", "Sent from ", renderLedgerLink(source)),
-      sentAt,
+      createElement("span", "", attempt || verdict ? "Sent from " : "Saved on ", renderLedgerLink(source)),
+      sentAt ?? status.saved_at,
       undefined,
       attempt && createElement("div", "muted", `${getAttemptLabel(status, attempt)} attempt, ${attempt.kind}`),
     ),

@@ -96,6 +96,7 @@ export interface Status {
   result?: string;
   decided_at?: string;
   hops: Hop[];
+  saved_at?: string;
   attempts?: Attempt[];
   follows_first_attempt?: boolean;
   at?: string;

@@ -195,7 +195,7 @@ function renderUnsettled(ledger: Ledger, { unsettled }: LedgerDetails): Child {
         "The ledger knows the outcome of every message that it sent.",
         ...MESSAGE_COLUMNS,
         ["State", renderLateness, "nowrap"],
-        ["Age", ({ attempts }) => formatAge(attempts?.[0]?.time), "number"],
+        ["Age", ({ saved_at: savedAt }) => formatAge(savedAt), "number"],
       ),
     ),
   );

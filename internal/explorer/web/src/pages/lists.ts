@@ -100,7 +100,7 @@ export function showMessages(page: Page): void {
         ...MESSAGE_COLUMNS,
         ["State", renderLateness, "nowrap"],
         ["Reason", ({ reason }) => renderReason(reason), "wide"],
-        ["Age", ({ attempts }) => formatAge(attempts?.[0]?.time), "number"],
+        ["Age", ({ saved_at: savedAt }) => formatAge(savedAt), "number"],
       ),
   });
 }

@@ -266,7 +266,7 @@ function renderMessage(
           "",
           renderTable(
             attempts,
-            "Not available.",
+            status.saved_at && !verdict ? "None has been sent." : "Not available.",
             ["Attempt", (attempt) => getAttemptLabel(status, attempt), "nowrap"],
             ["Kind", ({ kind }) => kind, "nowrap"],
             ["Path", ({ path }) => path.join(" → ")],
