@@ -20,6 +20,7 @@ Every row is one run, and the noise of the machine exceeds most differences betw
 | `hub-failover`, 30 s; untouched memory, 15 to 45% stolen | Before | Late before the fault. Links into `hub-b` reached 24 s. 6,026 avoidable expiries, 86,480 unfinished. The disk was probably full at the end |
 | `hub-failover -peak 20000`, 25 s | Before | New unordered 2,242 ms, during a stall of the machine; held 29.4 s; 120,507 retries; no avoidable expiry |
 | `hub-failover`, 20 s | Before | 3,085 ms; held 28.4 s; 148,089 retries; no avoidable expiry; 2,009 unfinished |
+| The same; 12 to 35% I/O wait from before the fault | 1 to 5 | No figures: the restarted hub did not answer within `-recovery 5s`, which aborts the scenario. Links were at most 2.3 s late |
 | `large-payloads`, 20,000/s with refusals, 60 s | Before | Filled the disk; no result |
 | The same, 36 s | Before | First limit of a source 12 s after the first queue, and at most 7 sources had one. 63,689 refused, 3,500 resends/s. It filled the disk with 133,218 unfinished |
 | The same | 1, 2, 3 | First limit after 4 s, at up to 51 sources. 203,320 refused, 24,485 retries, all finished. Accepted p99 15 to 30 s |
@@ -28,6 +29,7 @@ Every row is one run, and the noise of the machine exceeds most differences betw
 | The same; the disk fell to 96 MB/s | 1 to 5 | 11,975 ms; last crossing after 22.9 s; 40,629 retries |
 | `deadlines-outage`, 15 s | 1 to 4 | Unaffected 4,339 ms; 14 avoidable expiries; 191,309 retries; 136 unfinished |
 | No fault, 30,000/s, 35 s; 6.6% stolen | 1 to 4 | No limit at any source. p50 180 ms, p99 872 ms |
+| The same; 9.3% stolen, 16% I/O wait | 1 to 5 | No limit at any source. p50 201 ms, p99 1,735 ms |
 
 The audit counts a message that is unfinished at the end of the drain as `no_outcome`. It reported no other violation.
 **The earlier limits of `large-payloads` are not shown to be a gain of change 1:** in both later runs the hub kept reporting, and its first limits preceded the common delay.
@@ -47,7 +49,7 @@ Each has a test that fails without it. None was measured alone at full size.
 
 ## Wrong guesses
 
-- **The resends of `hub-failover` do not overshoot.** They stay at 4,000 to 6,000/s, of which 3,000 are the base rate, and that exceeds this machine's spare capacity. To deliver 150,000 held messages in 15 s it would need 10,000/s.
+- **The resends of `hub-failover` do not ramp past the capacity.** They stay at 4,000 to 6,000/s, or reach 8,700 in the last run, of which 3,000 are the base rate, and that exceeds this machine's spare capacity. To deliver 150,000 held messages in 15 s it would need 10,000/s.
 - **Most of the late first refusal is no delay of the controller.** The disk fills only 17 to 22 s after the start, when the first challenge windows end. The timeline lists a message under the second of its send, so the relay seems late from the start.
 
 ## Open
