@@ -33,6 +33,12 @@ The price: a `ledger restore` that is killed between the commit and its permit n
 
 `TestRestoreReleasesTheRunningCopiesOfAStoppedLedger` has both.
 
+## Two tests whose set-up changed
+
+- `TestNewHostsDoNotUseARestoreAgain` failed once under load: `health` never reported `disk_copied`. If the first message settles after the backup, b sees a block that the rollback loses, and a stops.
+  A forced late settlement gave that failure, with the second outage above as its finding. The set-ups now stop the relayers before the backup. A delay alone did not reproduce it.
+- `TestEqualRecordInAnEarlierDirectoryPreventsAFalseGap` lets snapshots start an applied incarnation again, which the directory now refuses. It deletes that record first.
+
 ## What remains
 
 Two copies of the operator's directory can start one incarnation each if no ledger keeps its data in between: with `first-start --force`, or with a restore of every ledger. In the second run no file and no process

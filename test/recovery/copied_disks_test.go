@@ -78,14 +78,19 @@ func TestCopyOfAWholeNetworkServesOnlyAfterARestore(t *testing.T) {
 func (f *fixture) loseRestoredMessage(expected, outputDirectory string) {
 	f.t.Helper()
 	f.backupDirectory = f.t.TempDir()
+	f.stopRelayers()
 	f.backUpDisks()
 	f.rollBackDisks()
 	f.runCommand("ledger restore a")
 	f.copyTree(f.getRunDirectory(), outputDirectory)
-	f.runCommand("down", f.LoadRegistry().GetLedgerByName("a").Relayers...)
 	f.runCommand("up a")
 	f.requireNextID(expected)
 	f.rollBackDisks()
+}
+
+// stopRelayers keeps the later blocks of a from b. The loss of one that b has seen, such as a late settlement, would stop a.
+func (f *fixture) stopRelayers() {
+	f.runCommand("down", f.LoadRegistry().GetLedgerByName("a").Relayers...)
 }
 
 func (f *fixture) getRunDirectory() string { return filepath.Dir(f.Directory.GetLockPath(replicas[0])) }

@@ -70,6 +70,7 @@ func (f *fixture) copyOperatorDirectory() *fixture {
 func (f *fixture) restoreFromOtherDirectory() *fixture {
 	f.t.Helper()
 	f.requireExecution()
+	f.stopRelayers()
 	f.backUpDisks()
 	f.rollBackDisks()
 	other := f.copyOperatorDirectory()
@@ -123,9 +124,9 @@ func TestUnusedPermitReusesNoID(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
 	f.requireExecution()
+	f.stopRelayers()
 	f.backUpDisks()
 	f.runCommand("down a")
-	f.runCommand("down", f.LoadRegistry().GetLedgerByName("a").Relayers...) // No witness sees the next message.
 	operator := f.copyOperatorDirectory()
 	operator.runCommand("ledger restore a")
 	f.copyTree(operator.Directory.GetRevisionsDirectory(), f.Directory.GetRevisionsDirectory())
@@ -166,7 +167,6 @@ func TestFinishRestoreStartsOriginalDisksAndSpendsThePermit(t *testing.T) {
 func (f *fixture) releaseWithSupersededPermit(isLocal bool) (operator *fixture) {
 	f.t.Helper()
 	outdated := f.restoreFromOtherDirectory()
-	f.runCommand("down", f.LoadRegistry().GetLedgerByName("a").Relayers...) // No witness sees a later message.
 	if operator = f; !isLocal {
 		operator = f.copyOperatorDirectory()
 	}
