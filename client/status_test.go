@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -34,7 +35,7 @@ func (l *fakeLedger) GetDestinationStatus(_ context.Context, request *connect.Re
 }
 
 func TestStatusWithoutDestination(t *testing.T) {
-	ledger, sdk := startFakeLedger(t, nil)
+	ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, nil)
 	getStatus := func(sequence uint64) *client.Status {
 		ledgers := sdk.Registry().Records().Ledgers
 		id := ir.MessageID{Sequence: sequence}
