@@ -131,7 +131,7 @@ func TestProducerReportsFateAfterStall(t *testing.T) {
 		code      ir.Code
 		isUnknown bool
 	}{{fault{disconnect: true}, ir.CodeUnavailable, true}, {fault{refusal: ir.CodeOverloaded}, ir.CodeOverloaded, false}} {
-		ledger, sdk := startFakeLedger(t, func(*ir.ClientTransaction) fault { return test.fault })
+		ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(*ir.ClientTransaction) fault { return test.fault })
 		results := sendNumbers(t, newProducer(t, sdk, client.ProducerOptions{StallTimeout: time.Second}), 1)
 		checkResults(t, results, ledger.getPayloads())
 		if err := results[0].err; ir.GetCode(err) != test.code || errors.Is(err, client.ErrUnknownFate) != test.isUnknown {

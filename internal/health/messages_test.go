@@ -15,7 +15,6 @@ import (
 
 func TestLateMessageStaysLateAcrossRetries(t *testing.T) {
 	t.Parallel()
-	n := startNetwork(t, "protocol: light_client")
 	for _, test := range []struct {
 		fault, repair, reasonPart string
 		canRetry                  bool
@@ -24,38 +23,43 @@ func TestLateMessageStaysLateAcrossRetries(t *testing.T) {
 		{"chaos halt A B", "chaos heal", "the relay over A->B is late", true},
 		{"link pause A B", "link resume A B", "the link is paused", false},
 	} {
-		// A paused link takes no new message, so a halt holds the message until the fault is in place.
-		n.MustRun("chaos", "halt", "A", "B")
-		id := n.sendMessage()
-		n.MustRun(strings.Fields(test.fault)...)
-		readStatuses := func() []client.Status {
-			listed := slices.DeleteFunc(testnet.RunJSON[client.Status](n.Network, "messages", "--ledger", "A"),
-				func(status client.Status) bool { return status.ID != id })
-			return []client.Status{listed[0], testnet.RunJSON[client.Status](n.Network, "status", id)[0]}
-		}
-		testnet.WaitUntil(t, id+" is overdue", func() bool {
-			return strings.Contains(n.MustRun("messages", "--ledger", "A", "--overdue"), id)
-		})
-		for range 3 {
-			if test.canRetry {
-				n.MustRun("retry", id)
+		t.Run(test.fault, func(t *testing.T) {
+			t.Parallel()
+			// Each case has its own network: while an earlier fault is reported, the source withholds a new message.
+			n := startNetwork(t, "protocol: light_client")
+			// A paused link takes no new message, so a halt holds the message until the fault is in place.
+			n.MustRun("chaos", "halt", "A", "B")
+			id := n.sendMessage()
+			n.MustRun(strings.Fields(test.fault)...)
+			readStatuses := func() []client.Status {
+				listed := slices.DeleteFunc(testnet.RunJSON[client.Status](n.Network, "messages", "--ledger", "A"),
+					func(status client.Status) bool { return status.ID != id })
+				return []client.Status{listed[0], testnet.RunJSON[client.Status](n.Network, "status", id)[0]}
 			}
-			for _, status := range readStatuses() {
-				if !status.Late || status.BlockedBy == "" || !strings.Contains(status.Reason, test.reasonPart) {
-					t.Fatalf(
-						"after %q the status is %+v, expected a late one with %q",
-						test.fault,
-						status,
-						test.reasonPart,
-					)
+			testnet.WaitUntil(t, id+" is overdue", func() bool {
+				return strings.Contains(n.MustRun("messages", "--ledger", "A", "--overdue"), id)
+			})
+			for range 3 {
+				if test.canRetry {
+					n.MustRun("retry", id)
+				}
+				for _, status := range readStatuses() {
+					if !status.Late || status.BlockedBy == "" || !strings.Contains(status.Reason, test.reasonPart) {
+						t.Fatalf(
+							"after %q the status is %+v, expected a late one with %q",
+							test.fault,
+							status,
+							test.reasonPart,
+						)
+					}
 				}
 			}
-		}
-		n.MustRun("chaos", "heal")
-		n.MustRun(strings.Fields(test.repair)...)
-		if status := testnet.RunJSON[client.Status](n.Network, "status", id, "--wait")[0]; status.Late {
-			t.Errorf("an executed message has the status %+v", status)
-		}
+			n.MustRun("chaos", "heal")
+			n.MustRun(strings.Fields(test.repair)...)
+			if status := testnet.RunJSON[client.Status](n.Network, "status", id, "--wait")[0]; status.Late {
+				t.Errorf("an executed message has the status %+v", status)
+			}
+		})
 	}
 }
 
