@@ -76,3 +76,11 @@ That needed a replica that runs from the permit's directory. The [review](permit
 ## What remains
 
 A volume snapshot of the directory between `ledger restore` and the start keeps the permit, as it keeps every other identity.
+
+## A permit let a leader keep unproven blocks
+
+Seeds 212, 356 and 548 of 600 failed with "keeps the uncommitted block, which repeats a lost block"; the 200 seeds of each change had passed. In seed 212 the leader consumed the permit while it admitted
+the revision, and campaigned for the new incarnation's term in the same event. That cancelled the truncation that the same admission had scheduled, so the restore kept blocks that contradict the lost ones.
+
+A leader now drops its unproven blocks before it touches the permit, and never enters that term while it has any. All 600 seeds pass, and 212 is a regression seed; there is no direct test yet.
+If `finish-restore` reaches a leader that still has such blocks, the truncation loses the consumed permit, and the restore must be repeated. That case was not run.

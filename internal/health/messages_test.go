@@ -24,7 +24,6 @@ func TestLateMessageStaysLateAcrossRetries(t *testing.T) {
 		{"link pause A B", "link resume A B", "the link is paused", false},
 	} {
 		t.Run(test.fault, func(t *testing.T) {
-			t.Parallel()
 			// Each case has its own network: while an earlier fault is reported, the source withholds a new message.
 			n := startNetwork(t, "protocol: light_client")
 			// A paused link takes no new message, so a halt holds the message until the fault is in place.

@@ -28,6 +28,10 @@ type leaderPermit struct {
 
 // checkRestorePermit refuses the revision that starts incarnation unless its permit, or a later one, is spent.
 func (r *Replica) checkRestorePermit(incarnation ir.Incarnation) *ir.Error {
+	// The truncation ends this leader's term, so the permit is left to the next leader.
+	if err := r.checkUnprovenBlocks(incarnation); err != nil {
+		return err
+	}
 	permit := &r.proposer.permit
 	permit.newest = max(permit.newest, incarnation)
 	isAdmitted := incarnation <= permit.consumed || incarnation <= r.spentIncarnation && !r.awaitsRestore()
@@ -62,7 +66,10 @@ func (r *Replica) enterIncarnation() {
 	case r.awaitsRestore() && permit.consumed > 0 && permit.consumed == max(known, permit.newest):
 		released := permit.consumed
 		permit.consumed = 0
-		r.startNextHistory(released)
+		// A term of the new incarnation would keep the blocks that the restore must drop.
+		if r.checkUnprovenBlocks(released) == nil {
+			r.startNextHistory(released)
+		}
 	}
 }
 

@@ -79,6 +79,7 @@ func TestSeeds(t *testing.T) {
 // A change of the product changes a seed's schedule, so each of these bugs also has a direct test.
 func TestRegressionSeeds(t *testing.T) {
 	for seed, bug := range map[uint64]string{
+		212:   "a leader with a permit entered the restore's term before it dropped its unproven blocks",
 		542:   "a recovered path was not tried until dead paths had failed as often",
 		880:   "ordered messages in several route groups took one round trip of a slow path each",
 		21783: "a relayer resubmitted a vanishing batch without backoff",
