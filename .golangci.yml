@@ -1,12 +1,13 @@
 version: "2"
 run:
+  build-tags: [long]
   allow-parallel-runners: true
 linters:
   default: standard
   enable: [bodyclose, copyloopvar, depguard, errorlint, forbidigo, misspell, nilerr, revive, unconvert, unparam, wastedassign]
   settings:
     depguard:
-      # The rows are those of docs/architecture.md. Rows 1 to 5 list what they may import, so a new package needs a row.
+      # The rows are those of docs/internals/architecture.md. Rows 1 to 5 list what they may import, so a new package needs a row.
       rules:
         row1:
           files: ["!$test", "**/{app,event,ir,merkle,registry,signature}/*.go", "**/internal/{actor,arena,balance,jsontree,share,shorthash,stage,statemachine,wire}/*.go"]
@@ -193,9 +194,9 @@ linters:
           deny:
             - { pkg: github.com/fallowmere/hopgate/apptest, desc: only tests import row 8 }
             - { pkg: github.com/fallowmere/hopgate/internal/actor/actortest, desc: only tests import row 8 }
-            - { pkg: github.com/fallowmere/hopgate/internal/e2e, desc: only tests import row 8 }
             - { pkg: github.com/fallowmere/hopgate/internal/forge/forgetest, desc: only tests import row 8 }
             - { pkg: github.com/fallowmere/hopgate/internal/gateway/gatewaytest, desc: only tests import row 8 }
+            - { pkg: github.com/fallowmere/hopgate/internal/longtest, desc: only tests import row 8 }
             - { pkg: github.com/fallowmere/hopgate/internal/sim, desc: only tests import row 8 }
             - { pkg: github.com/fallowmere/hopgate/internal/testnet, desc: only tests import row 8 }
             - { pkg: github.com/fallowmere/hopgate/internal/virtualnet, desc: only tests import row 8 }

@@ -13,6 +13,7 @@ import (
 	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/apps/inbox"
 	"github.com/fallowmere/hopgate/apptest"
+	"github.com/fallowmere/hopgate/internal/longtest"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -148,6 +149,7 @@ func (r *recordingTest) Fatalf(format string, arguments ...any) {
 }
 
 func TestDiagnostics(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runCount := 0
 	countRun := func() string { runCount++; return strconv.Itoa(runCount) }
 	for name, test := range map[string]struct {

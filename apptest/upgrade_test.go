@@ -10,9 +10,10 @@ import (
 
 	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/apptest"
-	"github.com/fallowmere/hopgate/internal/e2e/countertest"
 	"github.com/fallowmere/hopgate/internal/knownissue"
+	"github.com/fallowmere/hopgate/internal/longtest"
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/test/e2e/applications/countertest"
 )
 
 const counterCount = 10_000
@@ -164,6 +165,7 @@ func TestCorrectionNeedsAnEarlierMigration(t *testing.T) {
 }
 
 func TestKnownIssueFailedMigrationExpiresMessagesOfUpgradedLedgers(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	migrate := func(string, []byte, func(string, []byte)) error { return errors.New("invalid counter") }
 	network := newCounterNetwork(t, changedMigration{migrate: migrate})
 	network.StartUpgrade(countertest.Name)

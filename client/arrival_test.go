@@ -4,6 +4,7 @@ import (
 	"context"
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -82,103 +83,161 @@ func startPendingMessage(t *testing.T, stoppedLedger string, modify func(*pendin
 }
 
 func TestHopsAreThoseOfTheLatestAttempt(t *testing.T) {
-	sdk := startPendingMessage(t, "", func(m *pendingMessage) {
-		cancellation := &hopgatev1.Attempt{Number: 2, Kind: "cancel", Height: 1000, Path: m.source.Attempts[0].Path}
-		m.source.Attempts = append(m.source.Attempts, cancellation)
-		m.blockedReason = "the link is paused"
+	runInVirtualTime(t, func(t *testing.T) {
+		sdk := startPendingMessage(t, "", func(m *pendingMessage) {
+			cancellation := &hopgatev1.Attempt{Number: 2, Kind: "cancel", Height: 1000, Path: m.source.Attempts[0].Path}
+			m.source.Attempts = append(m.source.Attempts, cancellation)
+			m.blockedReason = "the link is paused"
+		})
+		status := getStatus(t, sdk, "A/C/inbox/2")
+		if !status.Hops[0].Blocked {
+			t.Errorf("hop 1 is %+v, expected the trace of the cancellation to end at the paused link", status.Hops[0])
+		}
+		if status.Hops[0].Passed || status.Hops[0].Receipt != "" || status.BlockerID != "A/C/inbox/1" || status.At != "C" {
+			t.Errorf("the status is %+v, expected a cancellation before hop 1 and the message at C", status)
+		}
 	})
-	status := getStatus(t, sdk, "A/C/inbox/2")
-	if !status.Hops[0].Blocked {
-		t.Errorf("hop 1 is %+v, expected the trace of the cancellation to end at the paused link", status.Hops[0])
-	}
-	if status.Hops[0].Passed || status.Hops[0].Receipt != "" || status.BlockerID != "A/C/inbox/1" || status.At != "C" {
-		t.Errorf("the status is %+v, expected a cancellation before hop 1 and the message at C", status)
-	}
 }
 
 func TestHopsBehindAnUnreachableLedgerAreUnknown(t *testing.T) {
-	sdk := startPendingMessage(t, "B", func(m *pendingMessage) {
-		m.destination.Reset()
-		m.blockedReason = "the link is paused"
+	runInVirtualTime(t, func(t *testing.T) {
+		sdk := startPendingMessage(t, "B", func(m *pendingMessage) {
+			m.destination.Reset()
+			m.blockedReason = "the link is paused"
+		})
+		status := getStatus(t, sdk, "A/C/inbox/2")
+		if !status.Hops[0].Unknown || !status.Hops[1].Unknown || !strings.Contains(status.Reason, "B->C accepts nothing") {
+			t.Errorf("the status is %+v, expected unknown hops and the paused link", status)
+		}
 	})
-	status := getStatus(t, sdk, "A/C/inbox/2")
-	if !status.Hops[0].Unknown || !status.Hops[1].Unknown || !strings.Contains(status.Reason, "B->C accepts nothing") {
-		t.Errorf("the status is %+v, expected unknown hops and the paused link", status)
-	}
 }
 
 func TestRetryDoesNotMoveTheStartOfALateRelay(t *testing.T) {
-	sdk := startPendingMessage(t, "", func(m *pendingMessage) {
-		m.destination.Reset()
-		path := m.source.Attempts[0].Path
-		m.source.Attempts = []*hopgatev1.Attempt{
-			{Number: 1, Height: 1000, Path: path, Time: &timestamppb.Timestamp{Seconds: 3600}},
-			{Number: 2, Height: 2000, Path: path, Time: &timestamppb.Timestamp{Seconds: 7200}},
+	runInVirtualTime(t, func(t *testing.T) {
+		sdk := startPendingMessage(t, "", func(m *pendingMessage) {
+			m.destination.Reset()
+			path := m.source.Attempts[0].Path
+			m.source.Attempts = []*hopgatev1.Attempt{
+				{Number: 1, Height: 1000, Path: path, Time: &timestamppb.Timestamp{Seconds: 3600}},
+				{Number: 2, Height: 2000, Path: path, Time: &timestamppb.Timestamp{Seconds: 7200}},
+			}
+		})
+		if reason := getStatus(t, sdk, "A/C/inbox/2").Reason; !strings.Contains(reason, "late since 1970-01-01T01:") {
+			t.Errorf("the reason is %q, expected the time of the first attempt", reason)
 		}
 	})
-	if reason := getStatus(t, sdk, "A/C/inbox/2").Reason; !strings.Contains(reason, "late since 1970-01-01T01:") {
-		t.Errorf("the reason is %q, expected the time of the first attempt", reason)
-	}
 }
 
 func TestListNamesThePredecessor(t *testing.T) {
-	for _, overdueAt := range []*timestamppb.Timestamp{nil, {Seconds: 1}} {
-		sdk := startPendingMessage(t, "", func(m *pendingMessage) { m.source.OverdueAt = overdueAt })
-		listed, _, err := sdk.ReadUnsettledPage(t.Context(), client.MessageFilter{Source: "A"}, nil, 10)
-		mustSucceed(t, err)
-		if status := listed[0]; !status.Late || status.BlockerID != "A/C/inbox/1" ||
-			status.Reason != getStatus(t, sdk, "A/C/inbox/2").Reason {
-			t.Errorf("the list has %+v, expected the predecessor, as in the status", status)
+	runInVirtualTime(t, func(t *testing.T) {
+		for _, overdueAt := range []*timestamppb.Timestamp{nil, {Seconds: 1}} {
+			sdk := startPendingMessage(t, "", func(m *pendingMessage) { m.source.OverdueAt = overdueAt })
+			listed, _, err := sdk.ReadUnsettledPage(t.Context(), client.MessageFilter{Source: "A"}, nil, 10)
+			mustSucceed(t, err)
+			if status := listed[0]; !status.Late || status.BlockerID != "A/C/inbox/1" ||
+				status.Reason != getStatus(t, sdk, "A/C/inbox/2").Reason {
+				t.Errorf("the list has %+v, expected the predecessor, as in the status", status)
+			}
 		}
-	}
+	})
 }
 
 func TestListShowsAWithheldMessageAtItsSource(t *testing.T) {
-	sdk := startPendingMessage(t, "", func(m *pendingMessage) {
-		m.destination.Reset()
-		m.source.Withheld = true
+	runInVirtualTime(t, func(t *testing.T) {
+		sdk := startPendingMessage(t, "", func(m *pendingMessage) {
+			m.destination.Reset()
+			m.source.Withheld = true
+		})
+		listed, _, err := sdk.ReadUnsettledPage(t.Context(), client.MessageFilter{Source: "A"}, nil, 10)
+		mustSucceed(t, err)
+		if status := listed[0]; status.At != "A" || status.Hops[0].Passed || !strings.Contains(status.Reason, "holds it back") {
+			t.Errorf("the list has %+v, expected a withheld message at A", status)
+		}
 	})
-	listed, _, err := sdk.ReadUnsettledPage(t.Context(), client.MessageFilter{Source: "A"}, nil, 10)
-	mustSucceed(t, err)
-	if status := listed[0]; status.At != "A" || status.Hops[0].Passed || !strings.Contains(status.Reason, "holds it back") {
-		t.Errorf("the list has %+v, expected a withheld message at A", status)
-	}
+}
+
+func TestMessageThatIsOrWasWithheldNamesTheStoppedLinkAndClaimsNoDelivery(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		for _, test := range []struct {
+			stoppedLedger, blockedReason string
+			isWithheld                   bool
+			expectedBlocker              client.Blocker
+			expectedReason               string
+		}{
+			{"", "", true, client.BlockedByRelay, "the relay over B->C is reported as stopped"},
+			{"", "the link is paused", true, client.BlockedByLink, "link B->C accepts nothing: the link is paused"},
+			{"C", "", true, client.BlockedByUnreachable, "ledger C on the path does not answer"},
+			{"", "", false, client.BlockedByRelay, "the relay over B->C is reported as stopped"},
+		} {
+			sdk := startPendingMessage(t, test.stoppedLedger, func(m *pendingMessage) {
+				m.destination.Reset()
+				attempt := m.source.Attempts[0]
+				m.blockedReason, m.source.Withheld = test.blockedReason, test.isWithheld
+				m.source.StoppedLink, m.source.Cancelling = attempt.Path[1], true
+				if attempt.Height = 0; !test.isWithheld { // The attempt is on time, and no link has accepted it.
+					attempt.Number, attempt.Kind = 2, "cancel"
+					attempt.Height, attempt.Time = 3*attemptHeight, timestamppb.New(time.Now().Add(time.Hour))
+				}
+			})
+			listed, _, err := sdk.ReadUnsettledPage(t.Context(), client.MessageFilter{Source: "A"}, nil, 10)
+			mustSucceed(t, err)
+			for _, status := range []*client.Status{listed[0], getStatus(t, sdk, "A/C/inbox/2")} {
+				if !status.Late || status.At != "A" || status.BlockedBy != test.expectedBlocker || !strings.Contains(status.Reason, test.expectedReason) ||
+					!strings.Contains(status.Reason, "a cancellation is requested") || strings.Contains(status.Reason, "still executes") {
+					t.Errorf("the status is %+v, expected a late one at A for %+v", status, test)
+				}
+			}
+		}
+	})
 }
 
 func TestWithheldMessageHasAPathAndAnAgeButNoAttempt(t *testing.T) {
-	savedAt := &timestamppb.Timestamp{Seconds: 3600}
-	sdk := startPendingMessage(t, "", func(m *pendingMessage) {
-		m.destination.Reset()
-		m.source.Withheld, m.source.SavedAt = true, savedAt
-	})
-	listed, _, err := sdk.ReadUnsettledPage(t.Context(), client.MessageFilter{Source: "A", Via: []string{"B"}}, nil, 10)
-	mustSucceed(t, err)
-	if len(listed) != 1 {
-		t.Fatalf("the list via B has %d messages, expected 1", len(listed))
-	}
-	for _, status := range []*client.Status{listed[0], getStatus(t, sdk, "A/C/inbox/2")} {
-		if len(status.Attempts) != 0 || len(status.Hops) != 2 || !status.SavedAt.Equal(savedAt.AsTime()) {
-			t.Errorf("the status is %+v, expected no attempt, 2 hops and SavedAt %v", status, savedAt.AsTime())
+	runInVirtualTime(t, func(t *testing.T) {
+		savedAt := &timestamppb.Timestamp{Seconds: 3600}
+		sdk := startPendingMessage(t, "", func(m *pendingMessage) {
+			m.destination.Reset()
+			m.source.Withheld, m.source.SavedAt = true, savedAt
+		})
+		listed, _, err := sdk.ReadUnsettledPage(t.Context(), client.MessageFilter{Source: "A", Via: []string{"B"}}, nil, 10)
+		mustSucceed(t, err)
+		if len(listed) != 1 {
+			t.Fatalf("the list via B has %d messages, expected 1", len(listed))
 		}
-	}
+		for _, status := range []*client.Status{listed[0], getStatus(t, sdk, "A/C/inbox/2")} {
+			if len(status.Attempts) != 0 || len(status.Hops) != 2 || !status.SavedAt.Equal(savedAt.AsTime()) {
+				t.Errorf("the status is %+v, expected no attempt, 2 hops and SavedAt %v", status, savedAt.AsTime())
+			}
+		}
+	})
 }
 
 func TestDecisionThatTheDestinationLostIsAnUnknownOutcome(t *testing.T) {
-	sdk := startPendingMessage(t, "", func(m *pendingMessage) {
-		m.destination = &hopgatev1.GetDestinationStatusResponse{Verdict: ir.VerdictUnknown.String()}
+	runInVirtualTime(t, func(t *testing.T) {
+		sdk := startPendingMessage(t, "", func(m *pendingMessage) {
+			m.destination = &hopgatev1.GetDestinationStatusResponse{Verdict: ir.VerdictUnknown.String()}
+		})
+		if status := getStatus(t, sdk, "A/C/inbox/2"); status.State != client.StatePending || !status.OutcomeUnknown {
+			t.Errorf("the status is %+v, expected pending with an unknown outcome", status)
+		}
 	})
-	if status := getStatus(t, sdk, "A/C/inbox/2"); status.State != client.StatePending || !status.OutcomeUnknown {
-		t.Errorf("the status is %+v, expected pending with an unknown outcome", status)
-	}
 }
 
 func TestPrunedDigestIsNotReportedAsAMissingOutcome(t *testing.T) {
-	sdk := startPendingMessage(t, "A", func(m *pendingMessage) {
-		m.destination = &hopgatev1.GetDestinationStatusResponse{Verdict: ir.VerdictUnknown.String()}
+	runInVirtualTime(t, func(t *testing.T) {
+		sdk := startPendingMessage(t, "A", func(m *pendingMessage) {
+			m.destination = &hopgatev1.GetDestinationStatusResponse{Verdict: ir.VerdictUnknown.String()}
+		})
+		id, err := sdk.ParseMessageID(t.Context(), "A/C/inbox/2")
+		mustSucceed(t, err)
+		if _, err := sdk.GetStatus(t.Context(), id); err == nil || !strings.Contains(err.Error(), "can no longer tell") {
+			t.Errorf("the error is %v, expected one that leaves the outcome open", err)
+		}
 	})
-	id, err := sdk.ParseMessageID(t.Context(), "A/C/inbox/2")
-	mustSucceed(t, err)
-	if _, err := sdk.GetStatus(t.Context(), id); err == nil || !strings.Contains(err.Error(), "can no longer tell") {
-		t.Errorf("the error is %v, expected one that leaves the outcome open", err)
+}
+
+func mustSucceed(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
 	}
 }

@@ -64,8 +64,7 @@ func (s stoppedProducer) savePayloads(t *testing.T, payloads ...string) {
 func TestStoppedChannelSkipsNoUnknownFate(t *testing.T) {
 	t.Parallel()
 	for _, code := range []ir.Code{ir.CodePaused, ir.CodeRateLimited} {
-		t.Run(string(code), func(t *testing.T) {
-			t.Parallel()
+		runSubtestInVirtualTime(t, string(code), func(t *testing.T) {
 			s := startStoppedProducer(t, code, fault{operationRefusal: code})
 			expectNoEffect(t, s.secondErr, ir.CodeUnavailable)
 			if err := <-startOrderedSend(t, s.producer, "m3"); err == nil || errors.Is(err, client.ErrUnknownFate) {
@@ -79,17 +78,18 @@ func TestStoppedChannelSkipsNoUnknownFate(t *testing.T) {
 
 func TestPermanentRefusalExcludesTheMessagesInFlight(t *testing.T) {
 	t.Parallel()
-	s := startStoppedProducer(t, ir.CodeNoPath, fault{operationRefusal: ir.CodePaused})
-	expectNoEffect(t, s.secondErr, ir.CodeUnavailable)
-	s.savePayloads(t, "m1", "m2")
-	expectPayloads(t, s.ledger, "m1", "m2")
+	runInVirtualTime(t, func(t *testing.T) {
+		s := startStoppedProducer(t, ir.CodeNoPath, fault{operationRefusal: ir.CodePaused})
+		expectNoEffect(t, s.secondErr, ir.CodeUnavailable)
+		s.savePayloads(t, "m1", "m2")
+		expectPayloads(t, s.ledger, "m1", "m2")
+	})
 }
 
 func TestRefusedResubmissionOfAFencedMessageAddsNoGap(t *testing.T) {
 	t.Parallel()
 	for _, code := range []ir.Code{ir.CodeRolledBack, ir.CodeTransactionExpired} {
-		t.Run(string(code), func(t *testing.T) {
-			t.Parallel()
+		runSubtestInVirtualTime(t, string(code), func(t *testing.T) {
 			s := startStoppedProducer(t, ir.CodePaused, fault{refusal: code})
 			s.savePayloads(t, "m1", "m2")
 			expectPayloads(t, s.ledger, "m1", "m2")
@@ -100,66 +100,70 @@ func TestRefusedResubmissionOfAFencedMessageAddsNoGap(t *testing.T) {
 // The second transaction has m2, a message of another channel, and an unordered one of the same channel.
 func TestFenceExcludesOnlyTheOrderedMessagesOfItsChannel(t *testing.T) {
 	t.Parallel()
-	messages := []client.Message{newOrderedMessage("m2", ""), newOrderedMessage("x", ""), newOrderedMessage("y", "")}
-	messages[1].Channel, messages[2].Ordered = "other", false
-	transmitted, signalTransmission := context.WithCancel(t.Context())
-	defer signalTransmission()
-	hasLast := false
-	_, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
-		if signalTransmission(); transaction.Sequence == 1 {
-			return fault{operationRefusal: ir.CodeBacklogFull, omitsAnswer: !hasLast}
+	runInVirtualTime(t, func(t *testing.T) {
+		messages := []client.Message{newOrderedMessage("m2", ""), newOrderedMessage("x", ""), newOrderedMessage("y", "")}
+		messages[1].Channel, messages[2].Ordered = "other", false
+		transmitted, signalTransmission := context.WithCancel(t.Context())
+		defer signalTransmission()
+		hasLast := false
+		_, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
+			if signalTransmission(); transaction.Sequence == 1 {
+				return fault{operationRefusal: ir.CodeBacklogFull, omitsAnswer: !hasLast}
+			}
+			last := transaction.Operations[len(transaction.Operations)-1].(*ir.Send)
+			chosen := fault{omitsAnswer: true, disconnect: !hasLast && !last.Ordered}
+			hasLast = hasLast || !last.Ordered
+			return chosen
+		})
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		producer := newProducer(t, sdk, client.ProducerOptions{})
+		mustSucceed(t, producer.Send(ctx, newOrderedMessage("m1", ""), func(ir.MessageID, error) { cancel() }))
+		<-transmitted.Done()
+		var sendErrors []error
+		for _, message := range messages {
+			mustSucceed(t, producer.Send(ctx, message, func(_ ir.MessageID, err error) { sendErrors = append(sendErrors, err) }))
 		}
-		last := transaction.Operations[len(transaction.Operations)-1].(*ir.Send)
-		chosen := fault{omitsAnswer: true, disconnect: !hasLast && !last.Ordered}
-		hasLast = hasLast || !last.Ordered
-		return chosen
+		_ = producer.Close(ctx) // The callbacks get the error.
+		for index, err := range sendErrors {
+			if err == nil || errors.Is(err, client.ErrUnknownFate) != (index > 0) {
+				t.Errorf("the error of message %d is %v, expected an unknown fate: %t", index, err, index > 0)
+			}
+		}
 	})
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	producer := newProducer(t, sdk, client.ProducerOptions{})
-	mustSucceed(t, producer.Send(ctx, newOrderedMessage("m1", ""), func(ir.MessageID, error) { cancel() }))
-	<-transmitted.Done()
-	var sendErrors []error
-	for _, message := range messages {
-		mustSucceed(t, producer.Send(ctx, message, func(_ ir.MessageID, err error) { sendErrors = append(sendErrors, err) }))
-	}
-	_ = producer.Close(ctx) // The callbacks get the error.
-	for index, err := range sendErrors {
-		if err == nil || errors.Is(err, client.ErrUnknownFate) != (index > 0) {
-			t.Errorf("the error of message %d is %v, expected an unknown fate: %t", index, err, index > 0)
-		}
-	}
 }
 
 // The ledger would save each message behind the refused one, in its transaction or in a later one. Version 0 is a
 // replica that reports none.
 func TestLedgerWithoutFencesGetsNoMessageBehindAnUnansweredOne(t *testing.T) {
-	for _, test := range []struct {
-		rulesVersion uint32
-		code         ir.Code
-		bufferBytes  int // With 1, each message is a transaction.
-	}{{2, ir.CodePaused, 0}, {2, ir.CodePaused, 1}, {3, ir.CodeNoPath, 0}, {3, ir.CodeNoPath, 1}, {0, ir.CodeTooLarge, 0}} {
-		isAccepted := make(chan struct{})
-		ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
-			<-isAccepted
-			if len(transaction.Operations) > 1 {
-				t.Errorf("a transaction has %d messages of the channel, expected 1", len(transaction.Operations))
-			}
-			if getFirstPayload(transaction) == "m1" {
-				return fault{operationRefusal: test.code}
-			}
-			return fault{}
-		})
-		ledger.rulesVersion.Store(test.rulesVersion)
-		ledger.omitsRulesVersion.Store(test.rulesVersion == 0)
-		producer := newProducer(t, sdk, client.ProducerOptions{BufferBytes: test.bufferBytes, BatchInterval: time.Nanosecond})
-		first, second := startOrderedSend(t, producer, "m1"), startOrderedSend(t, producer, "m2")
-		time.AfterFunc(100*time.Millisecond, func() { close(isAccepted) }) // A longer delay does not change the result.
-		expectNoEffect(t, <-first, test.code)
-		expectNoEffect(t, <-second, test.code)
-		mustSucceed(t, producer.Flush(t.Context()))
-		third, fourth := startOrderedSend(t, producer, "m3"), startOrderedSend(t, producer, "m4")
-		mustSucceed(t, errors.Join(<-third, <-fourth))
-		expectPayloads(t, ledger, "m3", "m4")
-	}
+	runInVirtualTime(t, func(t *testing.T) {
+		for _, test := range []struct {
+			rulesVersion uint32
+			code         ir.Code
+			bufferBytes  int // With 1, each message is a transaction.
+		}{{2, ir.CodePaused, 0}, {2, ir.CodePaused, 1}, {3, ir.CodeNoPath, 0}, {3, ir.CodeNoPath, 1}, {0, ir.CodeTooLarge, 0}} {
+			isAccepted := make(chan struct{})
+			ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
+				<-isAccepted
+				if len(transaction.Operations) > 1 {
+					t.Errorf("a transaction has %d messages of the channel, expected 1", len(transaction.Operations))
+				}
+				if getFirstPayload(transaction) == "m1" {
+					return fault{operationRefusal: test.code}
+				}
+				return fault{}
+			})
+			ledger.rulesVersion.Store(test.rulesVersion)
+			ledger.omitsRulesVersion.Store(test.rulesVersion == 0)
+			producer := newProducer(t, sdk, client.ProducerOptions{BufferBytes: test.bufferBytes, BatchInterval: time.Nanosecond})
+			first, second := startOrderedSend(t, producer, "m1"), startOrderedSend(t, producer, "m2")
+			time.AfterFunc(100*time.Millisecond, func() { close(isAccepted) }) // A longer delay does not change the result.
+			expectNoEffect(t, <-first, test.code)
+			expectNoEffect(t, <-second, test.code)
+			mustSucceed(t, producer.Flush(t.Context()))
+			third, fourth := startOrderedSend(t, producer, "m3"), startOrderedSend(t, producer, "m4")
+			mustSucceed(t, errors.Join(<-third, <-fourth))
+			expectPayloads(t, ledger, "m3", "m4")
+		}
+	})
 }

@@ -21,24 +21,28 @@ func startLedgerWithFirstFault(t *testing.T, next fault) (*fakeLedger, *client.C
 
 // A whole transaction's refusal says nothing about its messages, so it stops their channel with any code.
 func TestNoPayloadResumesAStoppedChannel(t *testing.T) {
-	for _, code := range []ir.Code{ir.CodeBacklogFull, ir.CodeRolledBack, ir.CodeInvalidArgument} {
-		ledger, sdk := startLedgerWithFirstFault(t, fault{refusal: code})
-		producer := newProducer(t, sdk, client.ProducerOptions{})
-		for _, payload := range []string{"tick", "tick", "commit"} {
-			expectNoEffect(t, <-startOrderedSend(t, producer, payload), code)
+	runInVirtualTime(t, func(t *testing.T) {
+		for _, code := range []ir.Code{ir.CodeBacklogFull, ir.CodeRolledBack, ir.CodeInvalidArgument} {
+			ledger, sdk := startLedgerWithFirstFault(t, fault{refusal: code})
+			producer := newProducer(t, sdk, client.ProducerOptions{})
+			for _, payload := range []string{"tick", "tick", "commit"} {
+				expectNoEffect(t, <-startOrderedSend(t, producer, payload), code)
+			}
+			expectPayloads(t, ledger)
 		}
-		expectPayloads(t, ledger)
-	}
+	})
 }
 
 func TestPermanentRefusalOfAMessageStopsItsChannel(t *testing.T) {
-	ledger, sdk := startLedgerWithFirstFault(t, fault{operationRefusal: ir.CodeTooLarge})
-	producer := newProducer(t, sdk, client.ProducerOptions{})
-	expectNoEffect(t, <-startOrderedSend(t, producer, "large"), ir.CodeTooLarge)
-	expectNoEffect(t, <-startOrderedSend(t, producer, "early"), ir.CodeTooLarge)
-	mustSucceed(t, producer.Flush(t.Context()))
-	mustSucceed(t, <-startOrderedSend(t, producer, "small"))
-	expectPayloads(t, ledger, "small")
+	runInVirtualTime(t, func(t *testing.T) {
+		ledger, sdk := startLedgerWithFirstFault(t, fault{operationRefusal: ir.CodeTooLarge})
+		producer := newProducer(t, sdk, client.ProducerOptions{})
+		expectNoEffect(t, <-startOrderedSend(t, producer, "large"), ir.CodeTooLarge)
+		expectNoEffect(t, <-startOrderedSend(t, producer, "early"), ir.CodeTooLarge)
+		mustSucceed(t, producer.Flush(t.Context()))
+		mustSucceed(t, <-startOrderedSend(t, producer, "small"))
+		expectPayloads(t, ledger, "small")
+	})
 }
 
 // newRandomFaults returns the faults of a ledger that refuses operations and transactions, and loses connections.
@@ -68,8 +72,7 @@ func newRandomFaults(random *rand.Rand, hasFences bool) func(*ir.ClientTransacti
 func TestProducerSkipsNoMessageUnderRandomFaults(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(12) {
-		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
-			t.Parallel()
+		runSubtestInVirtualTime(t, strconv.FormatUint(seed, 10), func(t *testing.T) {
 			checkRandomFaults(t, seed)
 		})
 	}

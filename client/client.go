@@ -30,10 +30,10 @@ type Options struct {
 	RequestTimeout time.Duration
 	// PreferFollowers starts reads and streams on a follower. That takes their work off the leader, on
 	// which message latency depends, and adds a round trip to the leader to each read. Set it for
-	// periodic polling; see journal/reads.md. Responses tell the client who leads.
+	// periodic polling; see journal/decisions/reads.md. Responses tell the client who leads.
 	PreferFollowers bool
 	// ClockReads sends the client's time with each read, and hedges all reads of a status. It saves no
-	// Raft round, so it is off; see journal/kj13-clock-read-is-stale.md.
+	// Raft round, so it is off; see journal/bugs/clocks/kj13-clock-read-is-stale.md.
 	ClockReads bool
 }
 

@@ -15,7 +15,7 @@ const congestionTimeout = 500 * time.Millisecond
 
 // CongestedQueue is a queue anywhere in the network that is late, or for which a source refuses sends.
 type CongestedQueue struct {
-	// Stage is "commit" or "apply" of Ledger, or "claim", "relay" or "rate_limit" of the Link from Ledger to To.
+	// Stage is "commit", "apply" or "cpu" of Ledger, or "claim", "relay" or "rate_limit" of the Link from Ledger to To.
 	Stage   string    `json:"stage"`
 	Ledger  string    `json:"ledger"`
 	Link    ir.LinkID `json:"link,omitempty"`

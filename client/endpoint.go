@@ -26,6 +26,9 @@ const (
 	maxConnections = 8
 )
 
+// dialContext opens every connection. Tests replace it.
+var dialContext = (&net.Dialer{Timeout: connectionTimeout}).DialContext
+
 // endpoint is the API of one replica.
 type endpoint struct {
 	// isForked is set if the last poll found revisions that conflict with those of the client.
@@ -80,7 +83,7 @@ func (e *endpoint) dialSocket(ctx context.Context, network, address string) (net
 	if e.lifetime.Err() != nil {
 		return nil, errClosed
 	}
-	connected, err := (&net.Dialer{Timeout: connectionTimeout}).DialContext(ctx, network, address)
+	connected, err := dialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
@@ -144,6 +147,10 @@ func (c *Client) newEndpoint(name, address string) *endpoint {
 // Do implements connect.HTTPClient. It closes the response when the request's context ends, which
 // net/http does not do while it waits for more of a streaming request's body.
 func (e *endpoint) Do(request *http.Request) (*http.Response, error) {
+	if request.ContentLength < 0 { // A stream of messages.
+		request = request.WithContext(request.Context())
+		request.Body = &messageReader{ReadCloser: request.Body}
+	}
 	response, err := e.transport.RoundTrip(request)
 	if err == nil {
 		body := response.Body

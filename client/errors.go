@@ -44,6 +44,12 @@ func (e *replicaError) mayBecomeFinal() bool {
 	return e.cause.Code == ir.CodeUnavailable || e.cause.Code == ir.CodeInternal
 }
 
+// hidesCause reports whether e only names the leader, while previous is a replica's reason for being unavailable.
+// Tries alternate between a leader that refuses and a follower that points back to it.
+func (e *replicaError) hidesCause(previous *replicaError) bool {
+	return e.cause.Code == ir.CodeNotLeader && e.leader != "" && previous.answered && previous.cause.Code == ir.CodeUnavailable
+}
+
 // isOverloadRefusal reports whether the replica refused for lack of memory. A SubmitStream that ends
 // so has answered every transaction that can have an effect.
 func (e *replicaError) isOverloadRefusal() bool {

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"context"
+	"net"
 	"time"
 
 	"github.com/fallowmere/hopgate/ir"
@@ -57,4 +59,9 @@ func (c *Client) CountWaiters() (count int) {
 		count += len(watch.waiters)
 	}
 	return count
+}
+
+// SetDialer makes every client open its connections with dial.
+func SetDialer(dial func(ctx context.Context, network, address string) (net.Conn, error)) {
+	dialContext = dial
 }

@@ -23,7 +23,7 @@ var errSilent = errors.New("replica is silent")
 // failover chooses the replicas and the timeouts for the successive connections of one stream.
 type failover struct {
 	client *Client
-	// failureCount is counted since the last received message.
+	// failureCount is counted since the last stream that lasted for maxFailoverDelay after its first message.
 	failureCount int
 	// timeoutCount is counted since the last timeoutMemory without a timeout.
 	timeoutCount int
@@ -40,6 +40,8 @@ type connection struct {
 	ctx      context.Context
 	cancel   context.CancelCauseFunc
 	watchdog *time.Timer
+	// firstMessageAt is zero until the stream has delivered a message.
+	firstMessageAt time.Time
 	// socket carries the stream, or is nil until it has one.
 	socket atomic.Pointer[socket]
 }
@@ -70,7 +72,9 @@ func (c *connection) handle(process func() error) error {
 	c.watchdog.Stop()
 	c.prober.stopProbes()
 	defer c.scheduleProbes()
-	c.failover.failureCount = 0
+	if c.firstMessageAt.IsZero() {
+		c.firstMessageAt = time.Now()
+	}
 	if c.failover.timeoutCount > 0 && time.Since(c.failover.timedOutAt) > timeoutMemory {
 		c.failover.timeoutCount = 0
 	}
@@ -83,6 +87,10 @@ func (c *connection) close(err error) *replicaError {
 	c.watchdog.Stop()
 	c.prober.stopProbes()
 	defer c.cancel(nil)
+	// A replica that answers and then ends the stream at once would otherwise be retried without a delay.
+	if !c.firstMessageAt.IsZero() && time.Since(c.firstMessageAt) >= maxFailoverDelay {
+		c.failover.failureCount = 0
+	}
 	if failure, ok := errors.AsType[*replicaError](context.Cause(c.ctx)); ok {
 		return failure
 	}

@@ -24,97 +24,107 @@ func newOrderedMessage(payload, key string) client.Message {
 }
 
 func TestStallAfterAnOverloadRefusalIsAnUnknownFate(t *testing.T) {
-	next := fault{refusal: ir.CodeOverloaded}
-	ledger, sdk := startFakeLedgerWithTimeout(t, time.Second, func(*ir.ClientTransaction) (chosen fault) {
-		chosen, next = next, fault{omitsAnswer: true}
-		return chosen
+	runInVirtualTime(t, func(t *testing.T) {
+		next := fault{refusal: ir.CodeOverloaded}
+		ledger, sdk := startFakeLedgerWithTimeout(t, time.Second, func(*ir.ClientTransaction) (chosen fault) {
+			chosen, next = next, fault{omitsAnswer: true}
+			return chosen
+		})
+		results := sendNumbers(t, newProducer(t, sdk, client.ProducerOptions{StallTimeout: time.Second}), 1)
+		if checkResults(t, results, ledger.getPayloads()) != 1 {
+			t.Errorf("the results are %v, expected an error", results)
+		}
 	})
-	results := sendNumbers(t, newProducer(t, sdk, client.ProducerOptions{StallTimeout: time.Second}), 1)
-	if checkResults(t, results, ledger.getPayloads()) != 1 {
-		t.Errorf("the results are %v, expected an error", results)
-	}
 }
 
 func TestSendDoesNotReadItsPayloadAfterItReturns(t *testing.T) {
-	ctx, cancel := context.WithCancel(t.Context())
-	var hasReturned atomic.Bool
-	ledger, sdk := startFakeLedger(t, func(*ir.ClientTransaction) fault {
-		cancel()
-		return fault{disconnect: !hasReturned.Load(), drop: !hasReturned.Load()}
+	runInVirtualTime(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		var hasReturned atomic.Bool
+		ledger, sdk := startFakeLedger(t, func(*ir.ClientTransaction) fault {
+			cancel()
+			return fault{disconnect: !hasReturned.Load(), drop: !hasReturned.Load()}
+		})
+		payload := []byte("first")
+		if _, err := sdk.Send(ctx, "A", client.Message{Destination: "B", Payload: payload}); err == nil {
+			t.Fatal("the cancelled send succeeded")
+		}
+		copy(payload, "later")
+		hasReturned.Store(true)
+		if _, err := sdk.Send(t.Context(), "A", client.Message{Destination: "B", Payload: payload}); err != nil {
+			t.Fatal(err)
+		}
+		if saved := ledger.getPayloads(); !slices.Equal(saved, []string{"first", "later"}) {
+			t.Errorf("the ledger saved %q, expected first and later", saved)
+		}
 	})
-	payload := []byte("first")
-	if _, err := sdk.Send(ctx, "A", client.Message{Destination: "B", Payload: payload}); err == nil {
-		t.Fatal("the cancelled send succeeded")
-	}
-	copy(payload, "later")
-	hasReturned.Store(true)
-	if _, err := sdk.Send(t.Context(), "A", client.Message{Destination: "B", Payload: payload}); err != nil {
-		t.Fatal(err)
-	}
-	if saved := ledger.getPayloads(); !slices.Equal(saved, []string{"first", "later"}) {
-		t.Errorf("the ledger saved %q, expected first and later", saved)
-	}
 }
 
 func TestCallDoesNotReadItsInputAfterItReturns(t *testing.T) {
-	ctx, cancel := context.WithCancel(t.Context())
-	var hasReturned atomic.Bool
-	inputs := make(chan string, 1)
-	_, sdk := startFakeLedger(t, func(transaction *ir.ClientTransaction) fault {
-		if hasReturned.Load() && len(inputs) < cap(inputs) {
-			inputs <- string(transaction.Operations[0].(*ir.Call).Input)
+	runInVirtualTime(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		var hasReturned atomic.Bool
+		inputs := make(chan string, 1)
+		_, sdk := startFakeLedger(t, func(transaction *ir.ClientTransaction) fault {
+			if hasReturned.Load() && len(inputs) < cap(inputs) {
+				inputs <- string(transaction.Operations[0].(*ir.Call).Input)
+			}
+			cancel()
+			return fault{disconnect: true, drop: true}
+		})
+		input := []byte("first")
+		if _, err := sdk.Call(ctx, "A", client.Call{Application: "inbox", Input: input}); err == nil {
+			t.Fatal("the cancelled call succeeded")
 		}
-		cancel()
-		return fault{disconnect: true, drop: true}
+		copy(input, "later")
+		hasReturned.Store(true)
+		if first, second := <-inputs, <-inputs; first != "first" || second != "first" {
+			t.Errorf("the retransmissions have the inputs %q and %q, expected first", first, second)
+		}
 	})
-	input := []byte("first")
-	if _, err := sdk.Call(ctx, "A", client.Call{Application: "inbox", Input: input}); err == nil {
-		t.Fatal("the cancelled call succeeded")
-	}
-	copy(input, "later")
-	hasReturned.Store(true)
-	if first, second := <-inputs, <-inputs; first != "first" || second != "first" {
-		t.Errorf("the retransmissions have the inputs %q and %q, expected first", first, second)
-	}
 }
 
 func TestKeyedRepeatIgnoresALoweredPayloadLimit(t *testing.T) {
-	_, sdk := startFakeLedger(t, func(*ir.ClientTransaction) fault { return fault{} })
-	message := client.Message{Destination: "B", Payload: make([]byte, 2000), IdempotencyKey: "order-17"}
-	first, err := sdk.Send(t.Context(), "A", message)
-	if err != nil {
-		t.Fatal(err)
-	}
-	sdk.Registry().GetLedgerByName("A").Limits.PayloadBytes = 1000
-	if repeated, err := sdk.Send(t.Context(), "A", message); repeated != first || err != nil {
-		t.Errorf("the repeat returned %v and %v, expected %v", repeated, err, first)
-	}
+	runInVirtualTime(t, func(t *testing.T) {
+		_, sdk := startFakeLedger(t, func(*ir.ClientTransaction) fault { return fault{} })
+		message := client.Message{Destination: "B", Payload: make([]byte, 2000), IdempotencyKey: "order-17"}
+		first, err := sdk.Send(t.Context(), "A", message)
+		if err != nil {
+			t.Fatal(err)
+		}
+		sdk.Registry().GetLedgerByName("A").Limits.PayloadBytes = 1000
+		if repeated, err := sdk.Send(t.Context(), "A", message); repeated != first || err != nil {
+			t.Errorf("the repeat returned %v and %v, expected %v", repeated, err, first)
+		}
+	})
 }
 
 func TestRefusedRepeatOfAnUnknownFateHasAnUnknownFate(t *testing.T) {
-	ctx, cancel := context.WithCancel(t.Context())
-	var next atomic.Pointer[fault]
-	next.Store(&fault{omitsAnswer: true})
-	_, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(*ir.ClientTransaction) fault {
-		defer cancel()
-		return *next.Load()
+	runInVirtualTime(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		var next atomic.Pointer[fault]
+		next.Store(&fault{omitsAnswer: true})
+		_, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(*ir.ClientTransaction) fault {
+			defer cancel()
+			return *next.Load()
+		})
+		sendWithKey := func(ctx context.Context, key string) error {
+			_, err := sdk.Send(ctx, "A", client.Message{Destination: "B", IdempotencyKey: key})
+			return err
+		}
+		if err := sendWithKey(ctx, "saved"); !errors.Is(err, client.ErrUnknownFate) {
+			t.Fatalf("the first send returned %v, expected an unknown fate", err)
+		}
+		next.Store(&fault{refusal: ir.CodeBacklogFull})
+		if err := sendWithKey(t.Context(), "saved"); !errors.Is(err, client.ErrUnknownFate) {
+			t.Errorf("the refused repeat returned %v, expected an unknown fate", err)
+		}
+		err := sendWithKey(t.Context(), "new")
+		if errors.Is(err, client.ErrUnknownFate) || ir.GetCode(err) != ir.CodeBacklogFull ||
+			!strings.Contains(err.Error(), "earlier write with its idempotency key") {
+			t.Errorf("a new key returned %v, expected backlog_full that mentions earlier writes", err)
+		}
 	})
-	sendWithKey := func(ctx context.Context, key string) error {
-		_, err := sdk.Send(ctx, "A", client.Message{Destination: "B", IdempotencyKey: key})
-		return err
-	}
-	if err := sendWithKey(ctx, "saved"); !errors.Is(err, client.ErrUnknownFate) {
-		t.Fatalf("the first send returned %v, expected an unknown fate", err)
-	}
-	next.Store(&fault{refusal: ir.CodeBacklogFull})
-	if err := sendWithKey(t.Context(), "saved"); !errors.Is(err, client.ErrUnknownFate) {
-		t.Errorf("the refused repeat returned %v, expected an unknown fate", err)
-	}
-	err := sendWithKey(t.Context(), "new")
-	if errors.Is(err, client.ErrUnknownFate) || ir.GetCode(err) != ir.CodeBacklogFull ||
-		!strings.Contains(err.Error(), "earlier write with its idempotency key") {
-		t.Errorf("a new key returned %v, expected backlog_full that mentions earlier writes", err)
-	}
 }
 
 // The network delays m1 until its sender has given up, and delivers it after m2 was sent.
@@ -140,8 +150,7 @@ func TestOrderedMessageDoesNotOvertakeAnUnknownFate(t *testing.T) {
 	}
 	for firstName, sendFirst := range senders {
 		for secondName, sendSecond := range senders {
-			t.Run(firstName+" then "+secondName, func(t *testing.T) {
-				t.Parallel()
+			runSubtestInVirtualTime(t, firstName+" then "+secondName, func(t *testing.T) {
 				ctx, cancel := context.WithCancel(t.Context())
 				var delayed atomic.Pointer[ir.ClientTransaction]
 				var isHealed atomic.Bool
@@ -182,45 +191,51 @@ func TestOrderedMessageDoesNotOvertakeAnUnknownFate(t *testing.T) {
 }
 
 func TestChannelContinuesOnceAnUnknownFateHasExpired(t *testing.T) {
-	ledger, sdk := startLedgerWithLostTransaction(t, ir.CodeTransactionExpired)
-	if _, err := sdk.Send(t.Context(), "A", newOrderedMessage("m1", "")); !errors.Is(err, client.ErrUnknownFate) {
-		t.Fatalf("m1 has the error %v, expected an unknown fate", err)
-	}
-	_, err := sdk.Send(t.Context(), "A", newOrderedMessage("m2", ""))
-	if saved := ledger.getPayloads(); err != nil || !slices.Equal(saved, []string{"m1", "m2"}) {
-		t.Errorf("m2 has the error %v, and the ledger saved %q, expected m1 and m2", err, saved)
-	}
+	runInVirtualTime(t, func(t *testing.T) {
+		ledger, sdk := startLedgerWithLostTransaction(t, ir.CodeTransactionExpired)
+		if _, err := sdk.Send(t.Context(), "A", newOrderedMessage("m1", "")); !errors.Is(err, client.ErrUnknownFate) {
+			t.Fatalf("m1 has the error %v, expected an unknown fate", err)
+		}
+		_, err := sdk.Send(t.Context(), "A", newOrderedMessage("m2", ""))
+		if saved := ledger.getPayloads(); err != nil || !slices.Equal(saved, []string{"m1", "m2"}) {
+			t.Errorf("m2 has the error %v, and the ledger saved %q, expected m1 and m2", err, saved)
+		}
+	})
 }
 
 // A restored ledger needs the time to tell a new producer from one of its lost blocks.
 func TestTransactionWithoutAKeyHasItsSigningTime(t *testing.T) {
-	var createdAt atomic.Int64
-	ledger, sdk := startFakeLedger(t, func(transaction *ir.ClientTransaction) fault {
-		createdAt.Store(int64(transaction.KeyCreatedAt))
-		return fault{}
+	runInVirtualTime(t, func(t *testing.T) {
+		var createdAt atomic.Int64
+		ledger, sdk := startFakeLedger(t, func(transaction *ir.ClientTransaction) fault {
+			createdAt.Store(int64(transaction.KeyCreatedAt))
+			return fault{}
+		})
+		ledger.rulesVersion.Store(3)
+		startedAt := time.Now().UnixMilli()
+		_, err := sdk.Send(t.Context(), "A", client.Message{Destination: "B"})
+		if at := createdAt.Load(); err != nil || at < startedAt || at > time.Now().UnixMilli() {
+			t.Errorf("the send returned %v with the creation time %d, expected about %d", err, at, startedAt)
+		}
 	})
-	ledger.rulesVersion.Store(3)
-	startedAt := time.Now().UnixMilli()
-	_, err := sdk.Send(t.Context(), "A", client.Message{Destination: "B"})
-	if at := createdAt.Load(); err != nil || at < startedAt || at > time.Now().UnixMilli() {
-		t.Errorf("the send returned %v with the creation time %d, expected about %d", err, at, startedAt)
-	}
 }
 
 // A restored ledger treats every transaction with Acknowledged 0 as the first of its producer.
 func TestTransactionThatAcknowledgesNothingHasTheLedgersTime(t *testing.T) {
-	dates := make(chan ir.Time, 100)
-	ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
-		dates <- transaction.KeyCreatedAt
-		return fault{omitsAnswer: true}
-	})
-	localTime := time.Now()
-	ledger.timeMs.Store(uint64(localTime.Add(-10 * time.Minute).UnixMilli()))
-	producer := newProducer(t, sdk, client.ProducerOptions{})
-	for _, payload := range []string{"m1", "m2"} {
-		startOrderedSend(t, producer, payload)
-		if date := <-dates; date >= ir.Time(localTime.UnixMilli()) {
-			t.Errorf("%s has KeyCreatedAt %d, expected about %d", payload, date, ledger.timeMs.Load())
+	runInVirtualTime(t, func(t *testing.T) {
+		dates := make(chan ir.Time, 100)
+		ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
+			dates <- transaction.KeyCreatedAt
+			return fault{omitsAnswer: true}
+		})
+		localTime := time.Now()
+		ledger.timeMs.Store(uint64(localTime.Add(-10 * time.Minute).UnixMilli()))
+		producer := newProducer(t, sdk, client.ProducerOptions{})
+		for _, payload := range []string{"m1", "m2"} {
+			startOrderedSend(t, producer, payload)
+			if date := <-dates; date >= ir.Time(localTime.UnixMilli()) {
+				t.Errorf("%s has KeyCreatedAt %d, expected about %d", payload, date, ledger.timeMs.Load())
+			}
 		}
-	}
+	})
 }

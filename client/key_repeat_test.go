@@ -14,38 +14,40 @@ import (
 )
 
 func TestRepeatWithoutTheStoredResultKeepsTheGap(t *testing.T) {
-	for _, isTransmitted := range []bool{false, true} {
-		ctx, cancel := context.WithCancel(t.Context())
-		ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
-			switch {
-			case ctx.Err() == nil:
-				cancel()
-				return fault{operationRefusal: ir.CodePaused, omitsAnswer: true}
-			case getFirstPayload(transaction) == "changed":
-				return fault{refusal: ir.CodeIdempotencyConflict}
-			}
-			return fault{}
-		})
-		_, err := sdk.Send(ctx, "A", newOrderedMessage("m1", "key 1"))
-		expectUnknownFate(t, err)
-		sdk.WaitForRecoveries()
-		if isTransmitted {
-			_, err = sdk.Send(t.Context(), "A", newOrderedMessage("changed", "key 1"))
-			expectNoEffect(t, err, ir.CodeIdempotencyConflict)
-		} else {
-			_, err = sdk.Send(ctx, "A", newOrderedMessage("m1", "key 1"))
+	runInVirtualTime(t, func(t *testing.T) {
+		for _, isTransmitted := range []bool{false, true} {
+			ctx, cancel := context.WithCancel(t.Context())
+			ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
+				switch {
+				case ctx.Err() == nil:
+					cancel()
+					return fault{operationRefusal: ir.CodePaused, omitsAnswer: true}
+				case getFirstPayload(transaction) == "changed":
+					return fault{refusal: ir.CodeIdempotencyConflict}
+				}
+				return fault{}
+			})
+			_, err := sdk.Send(ctx, "A", newOrderedMessage("m1", "key 1"))
 			expectUnknownFate(t, err)
+			sdk.WaitForRecoveries()
+			if isTransmitted {
+				_, err = sdk.Send(t.Context(), "A", newOrderedMessage("changed", "key 1"))
+				expectNoEffect(t, err, ir.CodeIdempotencyConflict)
+			} else {
+				_, err = sdk.Send(ctx, "A", newOrderedMessage("m1", "key 1"))
+				expectUnknownFate(t, err)
+			}
+			_, err = sdk.Send(t.Context(), "A", newOrderedMessage("m2", "key 2"))
+			expectPayloads(t, ledger)
+			expectNoEffect(t, err, ir.CodePaused)
 		}
-		_, err = sdk.Send(t.Context(), "A", newOrderedMessage("m2", "key 2"))
-		expectPayloads(t, ledger)
-		expectNoEffect(t, err, ir.CodePaused)
-	}
+	})
 }
 
 // The ledger answers only the resubmission, as if the repeat's context were shorter than two finality delays.
 func TestRepeatOfAKeyGetsTheResultOfItsResubmission(t *testing.T) {
 	for payload, expected := range map[string]ir.Code{"m1": "", "changed": ir.CodeIdempotencyConflict} {
-		t.Run(payload, func(t *testing.T) {
+		runSubtestInVirtualTime(t, payload, func(t *testing.T) {
 			firstCtx, cancelFirst := context.WithCancel(t.Context())
 			repeatCtx, cancelRepeat := context.WithCancel(t.Context())
 			repeatBlocked, transmissionCount := make(chan struct{}), 0
@@ -80,8 +82,8 @@ func TestRepeatOfAKeyGetsTheResultOfItsResubmission(t *testing.T) {
 }
 
 func TestResubmissionsToAStalledSourceDoNotDelayAnother(t *testing.T) {
-	t.Run("with keys", func(t *testing.T) { checkResubmissionsToAStalledSource(t, true) })
-	t.Run("without keys", func(t *testing.T) { checkResubmissionsToAStalledSource(t, false) })
+	runSubtestInVirtualTime(t, "with keys", func(t *testing.T) { checkResubmissionsToAStalledSource(t, true) })
+	runSubtestInVirtualTime(t, "without keys", func(t *testing.T) { checkResubmissionsToAStalledSource(t, false) })
 }
 
 func checkResubmissionsToAStalledSource(t *testing.T, isKeyed bool) {
@@ -157,8 +159,7 @@ func startLedgerWithConcurrentGaps(t *testing.T, refusals map[string]fault) (*fa
 
 func TestRepeatOfAKeyKeepsTheGapOfAnotherKey(t *testing.T) {
 	for _, repeatedKeys := range [][]string{{"m1"}, {"m2"}, {"m1", "m2"}, {"m2", "m1"}} {
-		t.Run(strings.Join(repeatedKeys, ","), func(t *testing.T) {
-			t.Parallel()
+		runSubtestInVirtualTime(t, strings.Join(repeatedKeys, ","), func(t *testing.T) {
 			codes := map[string]ir.Code{"m1": ir.CodePaused, "m2": ir.CodeBacklogFull}
 			ledger, sdk := startLedgerWithConcurrentGaps(t,
 				map[string]fault{"m1": {operationRefusal: codes["m1"]}, "m2": {operationRefusal: codes["m2"]}})
@@ -181,41 +182,45 @@ func TestRepeatOfAKeyKeepsTheGapOfAnotherKey(t *testing.T) {
 
 func TestReconciliationKeepsTheGapOfAConcurrentRefusal(t *testing.T) {
 	t.Parallel()
-	ledger, sdk := startLedgerWithConcurrentGaps(t,
-		map[string]fault{"m1": {refusal: ir.CodeRolledBack}, "m2": {operationRefusal: ir.CodePaused}})
-	mustSucceed(t, sdk.ReconcileRestore(t.Context(), "A", client.Reconciliation{Channels: true}))
-	_, err := sdk.Send(t.Context(), "A", newOrderedMessage("m3", ""))
-	expectNoEffect(t, err, ir.CodePaused)
-	expectPayloads(t, ledger)
+	runInVirtualTime(t, func(t *testing.T) {
+		ledger, sdk := startLedgerWithConcurrentGaps(t,
+			map[string]fault{"m1": {refusal: ir.CodeRolledBack}, "m2": {operationRefusal: ir.CodePaused}})
+		mustSucceed(t, sdk.ReconcileRestore(t.Context(), "A", client.Reconciliation{Channels: true}))
+		_, err := sdk.Send(t.Context(), "A", newOrderedMessage("m3", ""))
+		expectNoEffect(t, err, ir.CodePaused)
+		expectPayloads(t, ledger)
+	})
 }
 
 // The ledger answers nothing, as during a long finality delay.
 func TestKeyedResubmissionsAreAsConcurrentAsKeyedWrites(t *testing.T) {
-	const channelCount = 100
-	var cancelFunctions sync.Map // by payload
-	resubmitted := make(chan struct{}, channelCount)
-	_, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
-		if cancel, isFirst := cancelFunctions.LoadAndDelete(getFirstPayload(transaction)); isFirst {
-			cancel.(context.CancelFunc)()
-		} else {
-			resubmitted <- struct{}{}
+	runInVirtualTime(t, func(t *testing.T) {
+		const channelCount = 100
+		var cancelFunctions sync.Map // by payload
+		resubmitted := make(chan struct{}, channelCount)
+		_, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
+			if cancel, isFirst := cancelFunctions.LoadAndDelete(getFirstPayload(transaction)); isFirst {
+				cancel.(context.CancelFunc)()
+			} else {
+				resubmitted <- struct{}{}
+			}
+			return fault{omitsAnswer: true}
+		})
+		sdk.Registry().GetLedgerByName("A").FinalityDelay = ir.Hour
+		for index := range channelCount {
+			ctx, cancel := context.WithCancel(t.Context())
+			message := newOrderedMessage(strconv.Itoa(index), strconv.Itoa(index))
+			message.Channel = message.IdempotencyKey
+			cancelFunctions.Store(message.Channel, cancel)
+			_, err := sdk.Send(ctx, "A", message)
+			expectUnknownFate(t, err)
 		}
-		return fault{omitsAnswer: true}
+		for count := range channelCount {
+			select {
+			case <-resubmitted:
+			case <-time.After(20 * time.Second):
+				t.Fatalf("%d resubmissions are in flight, expected %d", count, channelCount)
+			}
+		}
 	})
-	sdk.Registry().GetLedgerByName("A").FinalityDelay = ir.Hour
-	for index := range channelCount {
-		ctx, cancel := context.WithCancel(t.Context())
-		message := newOrderedMessage(strconv.Itoa(index), strconv.Itoa(index))
-		message.Channel = message.IdempotencyKey
-		cancelFunctions.Store(message.Channel, cancel)
-		_, err := sdk.Send(ctx, "A", message)
-		expectUnknownFate(t, err)
-	}
-	for count := range channelCount {
-		select {
-		case <-resubmitted:
-		case <-time.After(20 * time.Second):
-			t.Fatalf("%d resubmissions are in flight, expected %d", count, channelCount)
-		}
-	}
 }

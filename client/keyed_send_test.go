@@ -21,51 +21,55 @@ func startKeyedSend(t *testing.T, producer *client.Producer, payload string) <-c
 }
 
 func TestProducerRepeatsARateLimitedKeyUnlessItsRefusalIsStored(t *testing.T) {
-	for _, detailPrefix := range []string{"", ir.StoredPrefix} {
-		transactionCount := 0
-		ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(*ir.ClientTransaction) fault {
-			if transactionCount++; transactionCount == 1 {
-				return fault{operationRefusal: ir.CodeRateLimited, firstDetailPrefix: detailPrefix}
+	runInVirtualTime(t, func(t *testing.T) {
+		for _, detailPrefix := range []string{"", ir.StoredPrefix} {
+			transactionCount := 0
+			ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(*ir.ClientTransaction) fault {
+				if transactionCount++; transactionCount == 1 {
+					return fault{operationRefusal: ir.CodeRateLimited, firstDetailPrefix: detailPrefix}
+				}
+				return fault{}
+			})
+			ledger.rulesVersion.Store(4)
+			err := <-startKeyedSend(t, newProducer(t, sdk, client.ProducerOptions{}), "m1")
+			if detailPrefix == "" {
+				mustSucceed(t, err)
+				expectPayloads(t, ledger, "m1")
+			} else {
+				expectNoEffect(t, err, ir.CodeRateLimited)
+				expectPayloads(t, ledger)
 			}
-			return fault{}
-		})
-		ledger.rulesVersion.Store(4)
-		err := <-startKeyedSend(t, newProducer(t, sdk, client.ProducerOptions{}), "m1")
-		if detailPrefix == "" {
-			mustSucceed(t, err)
-			expectPayloads(t, ledger, "m1")
-		} else {
-			expectNoEffect(t, err, ir.CodeRateLimited)
-			expectPayloads(t, ledger)
 		}
-	}
+	})
 }
 
 // A resend would get the key's stored refusal forever.
 func TestRefusedKeyedUnknownFateOfAProducerLeavesAGap(t *testing.T) {
-	transmissionCount := 0
-	ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(*ir.ClientTransaction) fault {
-		switch transmissionCount++; transmissionCount {
-		case 1:
-			return fault{operationRefusal: ir.CodePaused, disconnect: true}
-		case 2:
-			return fault{refusal: ir.CodeUnauthorized}
+	runInVirtualTime(t, func(t *testing.T) {
+		transmissionCount := 0
+		ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(*ir.ClientTransaction) fault {
+			switch transmissionCount++; transmissionCount {
+			case 1:
+				return fault{operationRefusal: ir.CodePaused, disconnect: true}
+			case 2:
+				return fault{refusal: ir.CodeUnauthorized}
+			}
+			return fault{}
+		})
+		ledger.rulesVersion.Store(4)
+		producer := newProducer(t, sdk, client.ProducerOptions{})
+		expectUnknownFate(t, <-startKeyedSend(t, producer, "m1"))
+		sdk.WaitForRecoveries()
+		if err := <-startKeyedSend(t, producer, "m2"); err == nil || !strings.Contains(err.Error(), "ResumeChannel") {
+			t.Errorf("the next message has the error %v, expected a gap", err)
 		}
-		return fault{}
+		expectPayloads(t, ledger)
 	})
-	ledger.rulesVersion.Store(4)
-	producer := newProducer(t, sdk, client.ProducerOptions{})
-	expectUnknownFate(t, <-startKeyedSend(t, producer, "m1"))
-	sdk.WaitForRecoveries()
-	if err := <-startKeyedSend(t, producer, "m2"); err == nil || !strings.Contains(err.Error(), "ResumeChannel") {
-		t.Errorf("the next message has the error %v, expected a gap", err)
-	}
-	expectPayloads(t, ledger)
 }
 
 func TestBatchedKeyedUnknownFateLeavesAGapThatItsKeyEnds(t *testing.T) {
 	for _, isAbandoned := range []bool{false, true} {
-		t.Run(strconv.FormatBool(isAbandoned), func(t *testing.T) {
+		runSubtestInVirtualTime(t, strconv.FormatBool(isAbandoned), func(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
 			returned, transmissionCount := make(chan struct{}), 0
@@ -103,17 +107,19 @@ func TestBatchedKeyedUnknownFateLeavesAGapThatItsKeyEnds(t *testing.T) {
 }
 
 func TestBatchedKeyedSendUsesItsOwnTransactionAfterAnUnstoredRefusal(t *testing.T) {
-	for _, refusal := range []fault{{refusal: ir.CodeRolledBack}, {operationRefusal: ir.CodeRateLimited}} {
-		ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
-			if ir.GetSendKey(transaction.Operations[0]) != nil {
-				return refusal
-			}
-			return fault{}
-		})
-		ledger.rulesVersion.Store(4)
-		sdk.AddKeyedWrites(1, 100)
-		_, err := sdk.Send(t.Context(), "A", newOrderedMessage("m1", "key 1"))
-		mustSucceed(t, err)
-		expectPayloads(t, ledger, "m1")
-	}
+	runInVirtualTime(t, func(t *testing.T) {
+		for _, refusal := range []fault{{refusal: ir.CodeRolledBack}, {operationRefusal: ir.CodeRateLimited}} {
+			ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
+				if ir.GetSendKey(transaction.Operations[0]) != nil {
+					return refusal
+				}
+				return fault{}
+			})
+			ledger.rulesVersion.Store(4)
+			sdk.AddKeyedWrites(1, 100)
+			_, err := sdk.Send(t.Context(), "A", newOrderedMessage("m1", "key 1"))
+			mustSucceed(t, err)
+			expectPayloads(t, ledger, "m1")
+		}
+	})
 }

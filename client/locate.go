@@ -28,8 +28,7 @@ func (c *Client) locate(ctx context.Context, source *hopgatev1.SourceStatus, arr
 	return status
 }
 
-// explainWithheld corrects the trace of a message that waits at its source. That has followed a batch without the
-// message, and shows only a fault of the path.
+// explainWithheld describes a message that waits at its source. It keeps a fault of the path.
 func (s *Status) explainWithheld() {
 	const cause = "the source holds it back behind a stopped link, a backlog or an earlier message of its channel"
 	if s.BlockedBy.isPathFault() {
@@ -44,8 +43,34 @@ func (s *Status) explainWithheld() {
 	s.At, s.Late = s.Hops[0].From, true
 }
 
-// walkAttempts is walkPath for the latest attempt of source, which must have one, or for the first if that is ahead.
+// walkAttempts is walkSentAttempts, and names the stopped link ahead of a message that is or was withheld. No earlier
+// attempt of such a message shows that fault.
 func (c *Client) walkAttempts(
+	ctx context.Context, status *Status, source *hopgatev1.SourceStatus, arrivals *arrivalReader,
+) (hasArrived bool) {
+	hasArrived = !source.Withheld && c.walkSentAttempts(ctx, status, source, arrivals)
+	link := source.StoppedLink
+	isAhead := func(hop Hop) bool { return hop.LinkID == ir.LinkID(link.GetId()) && !hop.Passed }
+	if link != nil && (source.Withheld || status.BlockedBy == BlockedByFinality) && slices.ContainsFunc(status.Hops, isAhead) {
+		status.BlockedBy, status.Reason = explainStoppedLink(ctx, link, arrivals)
+	}
+	return hasArrived
+}
+
+// explainStoppedLink asks the receiver of link, which the source knows to be stopped, for the cause.
+func explainStoppedLink(ctx context.Context, link *hopgatev1.Link, arrivals *arrivalReader) (Blocker, string) {
+	id := ir.LinkID(link.Id)
+	if blocked, _ := arrivals.readLinkState(ctx, id); blocked != "" {
+		return BlockedByLink, fmt.Sprintf("link %s->%s accepts nothing: %s", link.From, link.To, blocked)
+	}
+	if list := arrivals.lists[id]; list != nil && list.err != nil {
+		return BlockedByUnreachable, fmt.Sprintf("ledger %s on the path does not answer", link.To)
+	}
+	return BlockedByRelay, fmt.Sprintf("the relay over %s->%s is reported as stopped; `hopgate health` shows why", link.From, link.To)
+}
+
+// walkSentAttempts is walkPath for the latest attempt of source, which must have one, or for the first if that is ahead.
+func (c *Client) walkSentAttempts(
 	ctx context.Context, status *Status, source *hopgatev1.SourceStatus, arrivals *arrivalReader,
 ) (hasArrived bool) {
 	first, latest := source.Attempts[0], getLatestAttempt(source)
@@ -115,7 +140,7 @@ func (s *Status) explainOverdue(source *hopgatev1.SourceStatus, now time.Time) {
 		s.explainWithheld()
 	}
 	if !hasPassed(s.Deadline) && source.ChannelClosedBy == "" {
-		s.explainOtherAttempts()
+		s.explainOtherAttempts(source.Withheld)
 	}
 	var cause string
 	switch {
@@ -151,8 +176,12 @@ func (s *Status) explainOverdue(source *hopgatev1.SourceStatus, now time.Time) {
 }
 
 // explainOtherAttempts appends to Reason that the attempt in Hops need not be the one that decides the message.
-func (s *Status) explainOtherAttempts() {
+func (s *Status) explainOtherAttempts(isWithheld bool) {
 	switch {
+	case s.Cancelling && isWithheld:
+		s.Reason += "; a cancellation is requested"
+	case s.Cancelling && len(s.Attempts) > 0 && s.Attempts[0].Kind != ir.KindDeliver.String(): // The first attempt was withheld.
+		s.Reason += "; a cancellation is requested, so the message executes only if a delivery was sent before it and arrives first"
 	case s.Cancelling:
 		s.Reason += "; a cancellation is requested, but a delivery that arrives before it still executes the message"
 	case len(s.Attempts) > 1 && !s.FollowsFirstAttempt && s.BlockedBy == BlockedByChallengeWindow:

@@ -120,7 +120,7 @@ func TestPendingStatusRounds(t *testing.T) {
 		{"older than a list", "ABCD", lists{"B": newArrivalList(true, 11), "C": newArrivalList(false, 20), "D": empty}, "find@B", "C", client.BlockedByRelay},
 		{"off the preferred path", "AEFCD", lists{"E": newArrivalList(false, 10), "F": empty}, "list@E list@F", "E", client.BlockedByRelay},
 	} {
-		t.Run(test.name, func(t *testing.T) {
+		runSubtestInVirtualTime(t, test.name, func(t *testing.T) {
 			script := &pathScript{rounds: []string{firstRound, test.secondRound}, lists: test.lists, requests: map[string]bool{}}
 			sdk := startFakeNetwork(t, newTopology("AB", "BC", "CD", "AE", "EF", "FC"), client.Options{FailoverTimeout: time.Hour},
 				func(name string) hopgatev1connect.LedgerServiceHandler {

@@ -20,19 +20,21 @@ import (
 )
 
 func TestRateLimitDelaysAProducersOrderedMessages(t *testing.T) {
-	const messageCount = 40
-	ledger, sdk := startFakeLedger(t, func(*ir.ClientTransaction) fault { return fault{acceptedCount: 3} })
-	sdk.Registry().GetLedgerByName("A").RateLimit = 10
-	producer := newProducer(t, sdk, client.ProducerOptions{BufferBytes: 4000})
-	var results []sendResult
-	for index := range messageCount {
-		mustSucceed(t, producer.Send(t.Context(), newOrderedMessage(strconv.Itoa(index), ""),
-			func(id ir.MessageID, err error) { results = append(results, sendResult{index, id, err}) }))
-	}
-	mustSucceed(t, producer.Close(t.Context()))
-	if saved := ledger.getPayloads(); checkResults(t, results, saved) > 0 || len(results) != messageCount {
-		t.Errorf("the ledger saved %v with %d callbacks, expected all %d messages", saved, len(results), messageCount)
-	}
+	runInVirtualTime(t, func(t *testing.T) {
+		const messageCount = 40
+		ledger, sdk := startFakeLedger(t, func(*ir.ClientTransaction) fault { return fault{acceptedCount: 3} })
+		sdk.Registry().GetLedgerByName("A").RateLimit = 10
+		producer := newProducer(t, sdk, client.ProducerOptions{BufferBytes: 4000})
+		var results []sendResult
+		for index := range messageCount {
+			mustSucceed(t, producer.Send(t.Context(), newOrderedMessage(strconv.Itoa(index), ""),
+				func(id ir.MessageID, err error) { results = append(results, sendResult{index, id, err}) }))
+		}
+		mustSucceed(t, producer.Close(t.Context()))
+		if saved := ledger.getPayloads(); checkResults(t, results, saved) > 0 || len(results) != messageCount {
+			t.Errorf("the ledger saved %v with %d callbacks, expected all %d messages", saved, len(results), messageCount)
+		}
+	})
 }
 
 // streamRefuser refuses every stream at its admission.
@@ -50,12 +52,14 @@ func (streamRefuser) SubmitStream(
 }
 
 func TestProducerRefusesWhileItsStreamIsRefused(t *testing.T) {
-	sdk := startFakeNetwork(t, newTopology("AB"), client.Options{},
-		func(string) hopgatev1connect.LedgerServiceHandler { return streamRefuser{} })
-	producer := newProducer(t, sdk, client.ProducerOptions{RefuseWhenOverloaded: true})
-	testnet.WaitUntil(t, "Send fails with overloaded", func() bool {
-		err := producer.Send(t.Context(), client.Message{Destination: "B"}, func(ir.MessageID, error) {})
-		return ir.GetCode(err) == ir.CodeOverloaded
+	runInVirtualTime(t, func(t *testing.T) {
+		sdk := startFakeNetwork(t, newTopology("AB"), client.Options{},
+			func(string) hopgatev1connect.LedgerServiceHandler { return streamRefuser{} })
+		producer := newProducer(t, sdk, client.ProducerOptions{RefuseWhenOverloaded: true})
+		testnet.WaitUntil(t, "Send fails with overloaded", func() bool {
+			err := producer.Send(t.Context(), client.Message{Destination: "B"}, func(ir.MessageID, error) {})
+			return ir.GetCode(err) == ir.CodeOverloaded
+		})
 	})
 }
 
@@ -87,30 +91,34 @@ func (s *streamCounter) SubmitStream(
 }
 
 func TestKeyedWritesInFlightStayBelowTheClientsShare(t *testing.T) {
-	const messageCount, maxInFlightCount = 100, 32
-	ledger, maxExcess := &streamCounter{}, int64(0)
-	ledger.fakeLedger = &fakeLedger{responses: map[ir.ProducerID][][]byte{}}
-	ledger.chooseFault = func(*ir.ClientTransaction) fault {
-		maxExcess = max(maxExcess, ledger.streamCount.Load()-int64(len(ledger.payloads)))
-		time.Sleep(5 * time.Millisecond)
-		return fault{}
-	}
-	sdk := startFakeNetwork(t, newTopology("AB"), client.Options{FailoverTimeout: time.Minute},
-		func(string) hopgatev1connect.LedgerServiceHandler { return ledger })
-	errs := sendLargeKeyedMessages(t.Context(), sdk, messageCount)
-	if len(ledger.getPayloads()) != messageCount || maxExcess > maxInFlightCount {
-		t.Errorf("%d writes were in flight, expected at most %d; the errors are %v", maxExcess, maxInFlightCount, errs)
-	}
+	runInVirtualTime(t, func(t *testing.T) {
+		const messageCount, maxInFlightCount = 100, 32
+		ledger, maxExcess := &streamCounter{}, int64(0)
+		ledger.fakeLedger = newFakeLedger(nil)
+		ledger.chooseFault = func(*ir.ClientTransaction) fault {
+			maxExcess = max(maxExcess, ledger.streamCount.Load()-int64(len(ledger.payloads)))
+			time.Sleep(5 * time.Millisecond)
+			return fault{}
+		}
+		sdk := startFakeNetwork(t, newTopology("AB"), client.Options{FailoverTimeout: time.Minute},
+			func(string) hopgatev1connect.LedgerServiceHandler { return ledger })
+		errs := sendLargeKeyedMessages(t.Context(), sdk, messageCount)
+		if len(ledger.getPayloads()) != messageCount || maxExcess > maxInFlightCount {
+			t.Errorf("%d writes were in flight, expected at most %d; the errors are %v", maxExcess, maxInFlightCount, errs)
+		}
+	})
 }
 
 func TestWaitingKeyedWritesFailWithThoseInFlight(t *testing.T) {
-	sdk := startFakeNetwork(t, newTopology("AB"), client.Options{RequestTimeout: 2 * time.Second},
-		func(string) hopgatev1connect.LedgerServiceHandler { return streamRefuser{} })
-	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second) // One timeout after another would take longer.
-	defer cancel()
-	errs := sendLargeKeyedMessages(ctx, sdk, 400)
-	index := slices.IndexFunc(errs, func(err error) bool { return ir.GetCode(err) != ir.CodeOverloaded })
-	if index >= 0 {
-		t.Errorf("send %d has the error %v, expected overloaded", index, errs[index])
-	}
+	runInVirtualTime(t, func(t *testing.T) {
+		sdk := startFakeNetwork(t, newTopology("AB"), client.Options{RequestTimeout: 2 * time.Second},
+			func(string) hopgatev1connect.LedgerServiceHandler { return streamRefuser{} })
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second) // One timeout after another would take longer.
+		defer cancel()
+		errs := sendLargeKeyedMessages(ctx, sdk, 400)
+		index := slices.IndexFunc(errs, func(err error) bool { return ir.GetCode(err) != ir.CodeOverloaded })
+		if index >= 0 {
+			t.Errorf("send %d has the error %v, expected overloaded", index, errs[index])
+		}
+	})
 }

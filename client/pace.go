@@ -12,10 +12,9 @@ import (
 // to admit. The producer then sends small transactions at that rate. The functions of this file need Producer.mutex.
 
 const (
-	// pacedBatchDuration is the time's worth of operations in one transaction. A larger one would be a burst in that queue.
-	pacedBatchDuration = 100 * time.Millisecond
-	// maxPacedQueueDuration is the time's worth of operations that a producer with RefuseWhenOverloaded accepts.
-	maxPacedQueueDuration = 2 * pacedBatchDuration
+	// A transaction has the operations of minPacedBatchDuration, or of the leader's tick interval if that is longer. A
+	// larger one would be a burst in that queue, and smaller ones cost a saturated leader more.
+	minPacedBatchDuration = 100 * time.Millisecond
 	// A starved leader answers and refuses rarely. For overloadMemory after a refusal, such a producer therefore also accepts
 	// nothing while an answer is maxAnswerDelay late.
 	overloadMemory, maxAnswerDelay = time.Minute, time.Second
@@ -28,11 +27,15 @@ type pace struct {
 	refusal     *ir.Error
 	resumeAt    time.Time
 	nextBatchAt time.Time
+	// tickInterval is that of the leader's last heartbeat.
+	tickInterval time.Duration
 }
+
+func (p *pace) getBatchDuration() time.Duration { return max(minPacedBatchDuration, p.tickInterval) }
 
 func (p *pace) recordRefusal(refusal *ir.Error, now time.Time) {
 	if refusal.RetryRate > 0 {
-		*p = pace{refusal: refusal, resumeAt: now.Add(refusal.RetryAfter.Std())}
+		p.refusal, p.resumeAt, p.nextBatchAt = refusal, now.Add(refusal.RetryAfter.Std()), time.Time{}
 	}
 }
 
@@ -57,15 +60,17 @@ func (p *pace) getOperationCount(duration time.Duration, now time.Time) int {
 func (p *pace) recordBatch(operationCount int, now time.Time) {
 	if p.isActive(now) {
 		duration := time.Duration(float64(operationCount) / p.getRate(now) * float64(time.Second))
-		p.nextBatchAt = now.Add(max(duration, pacedBatchDuration/2))
+		p.nextBatchAt = now.Add(max(duration, p.getBatchDuration()/2))
 	}
 }
 
 // requeueRefused returns the last transactions to the queue if the ledger has refused every transmission of them, so
-// that the pace divides their operations again. Their sequences are then used again. That of a key names one transaction.
+// that their operations are batched again: divided under a pace, and otherwise merged, because a leader that is late has
+// time for few transactions. Their sequences are then used again. That of a key names one transaction.
 func (p *Producer) requeueRefused(now time.Time) {
 	w := &p.window
-	if !w.pace.isActive(now) || p.isResubmission || p.options.keyProducer != (ir.ProducerID{}) {
+	mayMerge := w.overload != nil && p.options.keepsChannelOrder && len(w.transactions)-w.next > 1
+	if !w.pace.isActive(now) && !mayMerge || p.isResubmission || p.options.keyProducer != (ir.ProducerID{}) {
 		return
 	}
 	first := len(w.transactions)
@@ -93,7 +98,7 @@ func (p *Producer) checkOverload() *ir.Error {
 	if w.overloadSequence > w.getAcknowledged() && w.lastOverload.RetryRate == 0 && time.Since(w.overloadAt) < 2*maxResendDelay {
 		return w.lastOverload
 	}
-	if w.pace.refusal != nil && len(p.queue) >= w.pace.getOperationCount(maxPacedQueueDuration, time.Now()) {
+	if w.pace.refusal != nil && len(p.queue) >= w.pace.getOperationCount(w.pace.getBatchDuration()+minPacedBatchDuration, time.Now()) {
 		return w.pace.refusal
 	}
 	if w.lastOverload != nil && time.Since(w.overloadAt) < overloadMemory && p.isOldestOverdue() {

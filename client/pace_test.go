@@ -17,28 +17,30 @@ import (
 )
 
 func TestProducerDividesRefusedTransactionsAndKeepsTheOrder(t *testing.T) {
-	const messageCount, maxLength = 400, 50
-	var lastSequence uint64
-	ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
-		if transaction.Sequence > lastSequence+1 {
-			return fault{} // The ledger reports the gap.
+	runInVirtualTime(t, func(t *testing.T) {
+		const messageCount, maxLength = 400, 50
+		var lastSequence uint64
+		ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
+			if transaction.Sequence > lastSequence+1 {
+				return fault{} // The ledger reports the gap.
+			}
+			if len(transaction.Operations) > maxLength {
+				return fault{refusal: ir.CodeOverloaded, retryAfterMs: 1, retryRate: 6 * maxLength}
+			}
+			lastSequence = transaction.Sequence
+			return fault{}
+		})
+		producer := newProducer(t, sdk, client.ProducerOptions{BatchInterval: 50 * time.Millisecond})
+		var results []sendResult
+		for index := range messageCount {
+			mustSucceed(t, producer.Send(t.Context(), newOrderedMessage(strconv.Itoa(index), ""),
+				func(id ir.MessageID, err error) { results = append(results, sendResult{index, id, err}) }))
 		}
-		if len(transaction.Operations) > maxLength {
-			return fault{refusal: ir.CodeOverloaded, retryAfterMs: 1, retryRate: 6 * maxLength}
+		mustSucceed(t, producer.Close(t.Context()))
+		if saved := ledger.getPayloads(); checkResults(t, results, saved) > 0 || len(saved) != messageCount {
+			t.Errorf("the ledger saved %d messages, expected %d", len(saved), messageCount)
 		}
-		lastSequence = transaction.Sequence
-		return fault{}
 	})
-	producer := newProducer(t, sdk, client.ProducerOptions{BatchInterval: 50 * time.Millisecond})
-	var results []sendResult
-	for index := range messageCount {
-		mustSucceed(t, producer.Send(t.Context(), newOrderedMessage(strconv.Itoa(index), ""),
-			func(id ir.MessageID, err error) { results = append(results, sendResult{index, id, err}) }))
-	}
-	mustSucceed(t, producer.Close(t.Context()))
-	if saved := ledger.getPayloads(); checkResults(t, results, saved) > 0 || len(saved) != messageCount {
-		t.Errorf("the ledger saved %d messages, expected %d", len(saved), messageCount)
-	}
 }
 
 func TestEveryKindOfWriteWaitsForTheTimeToRetry(t *testing.T) {
@@ -54,8 +56,7 @@ func TestEveryKindOfWriteWaitsForTheTimeToRetry(t *testing.T) {
 			return err
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		runSubtestInVirtualTime(t, name, func(t *testing.T) {
 			var refusedAt time.Time
 			_, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(*ir.ClientTransaction) fault {
 				if refusedAt.IsZero() {
@@ -73,59 +74,65 @@ func TestEveryKindOfWriteWaitsForTheTimeToRetry(t *testing.T) {
 }
 
 func TestRefusedSendHoldsBackNoOtherOperation(t *testing.T) {
-	var refusalCount atomic.Int64
-	_, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
-		if send, isSend := transaction.Operations[0].(*ir.Send); !isSend || len(send.Payload) > 0 {
-			return fault{}
+	runInVirtualTime(t, func(t *testing.T) {
+		var refusalCount atomic.Int64
+		_, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
+			if send, isSend := transaction.Operations[0].(*ir.Send); !isSend || len(send.Payload) > 0 {
+				return fault{}
+			}
+			refusalCount.Add(1)
+			return fault{refusal: ir.CodeOverloaded, retryAfterMs: 60_000, retryRate: 1}
+		})
+		ctx, cancel := context.WithCancel(t.Context())
+		sendErr := make(chan error)
+		go func() {
+			_, err := sdk.Send(ctx, "A", client.Message{Destination: "B"})
+			sendErr <- err
+		}()
+		testnet.WaitUntil(t, "the send is refused", func() bool { return refusalCount.Load() > 0 })
+		mustSucceed(t, sdk.DetachArchive(t.Context(), "A"))
+		testnet.WaitUntil(t, "a send takes another producer", func() bool {
+			attempt, stop := context.WithTimeout(t.Context(), time.Second)
+			defer stop()
+			_, err := sdk.Send(attempt, "A", client.Message{Destination: "B", Payload: []byte("accepted")})
+			return err == nil
+		})
+		cancel()
+		if err := <-sendErr; !errors.Is(err, context.Canceled) {
+			t.Errorf("Send returned %v, expected the context's error", err)
 		}
-		refusalCount.Add(1)
-		return fault{refusal: ir.CodeOverloaded, retryAfterMs: 60_000, retryRate: 1}
 	})
-	ctx, cancel := context.WithCancel(t.Context())
-	sendErr := make(chan error)
-	go func() {
-		_, err := sdk.Send(ctx, "A", client.Message{Destination: "B"})
-		sendErr <- err
-	}()
-	testnet.WaitUntil(t, "the send is refused", func() bool { return refusalCount.Load() > 0 })
-	mustSucceed(t, sdk.DetachArchive(t.Context(), "A"))
-	testnet.WaitUntil(t, "a send takes another producer", func() bool {
-		attempt, stop := context.WithTimeout(t.Context(), time.Second)
-		defer stop()
-		_, err := sdk.Send(attempt, "A", client.Message{Destination: "B", Payload: []byte("accepted")})
-		return err == nil
-	})
-	cancel()
-	if err := <-sendErr; !errors.Is(err, context.Canceled) {
-		t.Errorf("Send returned %v, expected the context's error", err)
-	}
 }
 
 func TestProducerThatRefusesWhenOverloadedPassesOnTheTimeToRetry(t *testing.T) {
-	_, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(*ir.ClientTransaction) fault {
-		return fault{refusal: ir.CodeOverloaded, retryAfterMs: 300, retryRate: 10}
+	runInVirtualTime(t, func(t *testing.T) {
+		_, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(*ir.ClientTransaction) fault {
+			return fault{refusal: ir.CodeOverloaded, retryAfterMs: 300, retryRate: 10}
+		})
+		producer := newProducer(t, sdk, client.ProducerOptions{RefuseWhenOverloaded: true})
+		var refusal *ir.Error
+		testnet.WaitUntil(t, "Send fails", func() bool {
+			return errors.As(producer.Send(t.Context(), client.Message{Destination: "B"}, func(ir.MessageID, error) {}), &refusal)
+		})
+		if refusal.Code != ir.CodeOverloaded || refusal.RetryAfter != 300 {
+			t.Errorf("Send returned %+v, expected overloaded with a RetryAfter of 300 ms", *refusal)
+		}
 	})
-	producer := newProducer(t, sdk, client.ProducerOptions{RefuseWhenOverloaded: true})
-	var refusal *ir.Error
-	testnet.WaitUntil(t, "Send fails", func() bool {
-		return errors.As(producer.Send(t.Context(), client.Message{Destination: "B"}, func(ir.MessageID, error) {}), &refusal)
-	})
-	if refusal.Code != ir.CodeOverloaded || refusal.RetryAfter != 300 {
-		t.Errorf("Send returned %+v, expected overloaded with a RetryAfter of 300 ms", *refusal)
-	}
 }
 
 func TestProducerThatRefusesWhenOverloadedAcceptsNothingBehindALateAnswer(t *testing.T) {
-	var transmissionCount atomic.Int64
-	_, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(*ir.ClientTransaction) fault {
-		if transmissionCount.Add(1) == 1 { // The rate limits nothing.
-			return fault{refusal: ir.CodeOverloaded, retryAfterMs: 1, retryRate: 1_000_000}
-		}
-		return fault{omitsAnswer: true}
-	})
-	producer := newProducer(t, sdk, client.ProducerOptions{RefuseWhenOverloaded: true})
-	testnet.WaitUntil(t, "Send fails with overloaded", func() bool {
-		return ir.GetCode(producer.Send(t.Context(), client.Message{Destination: "B"}, func(ir.MessageID, error) {})) == ir.CodeOverloaded
+	runInVirtualTime(t, func(t *testing.T) {
+		var transmissionCount atomic.Int64
+		_, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(*ir.ClientTransaction) fault {
+			if transmissionCount.Add(1) == 1 { // The rate limits nothing.
+				return fault{refusal: ir.CodeOverloaded, retryAfterMs: 1, retryRate: 1_000_000}
+			}
+			return fault{omitsAnswer: true}
+		})
+		producer := newProducer(t, sdk, client.ProducerOptions{RefuseWhenOverloaded: true})
+		testnet.WaitUntil(t, "Send fails with overloaded", func() bool {
+			return ir.GetCode(producer.Send(t.Context(), client.Message{Destination: "B"}, func(ir.MessageID, error) {})) == ir.CodeOverloaded
+		})
 	})
 }
 
@@ -135,35 +142,37 @@ func startThreeFakeLedgers(t *testing.T, requestTimeout time.Duration, chooseFau
 ledgers: [{name: A, replicas: 4, finality_delay_ms: 20}, {name: B, replicas: 4}, {name: C, replicas: 4}]
 links: [{between: [A, B], protocol: light_client}, {between: [A, C], protocol: light_client}]`))
 	mustSucceed(t, err)
-	ledger := &fakeLedger{chooseFault: chooseFault, responses: map[ir.ProducerID][][]byte{}}
+	ledger := newFakeLedger(chooseFault)
 	return startFakeNetwork(t, description, client.Options{FailoverTimeout: time.Minute, RequestTimeout: requestTimeout},
 		func(string) hopgatev1connect.LedgerServiceHandler { return ledger })
 }
 
 func TestQueuedSendPassesOneThatWaitsForTheRateLimitOfAnotherLink(t *testing.T) {
 	t.Parallel()
-	const ledgerB = 2
-	var refusalCount atomic.Int64
-	var isBehind bool
-	sdk := startThreeFakeLedgers(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
-		isBehind = isBehind || transaction.Sequence > 1
-		switch {
-		case transaction.Operations[0].(*ir.Send).Destination != ledgerB:
-			return fault{}
-		case !isBehind: // A refusal without a rate keeps the second send in the same producer.
-			refusalCount.Add(1)
-			return fault{refusal: ir.CodeOverloaded}
-		}
-		return fault{refusal: ir.CodeRateLimited, retryAfterMs: 2000, retryRate: 1}
+	runInVirtualTime(t, func(t *testing.T) {
+		const ledgerB = 2
+		var refusalCount atomic.Int64
+		var isBehind bool
+		sdk := startThreeFakeLedgers(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
+			isBehind = isBehind || transaction.Sequence > 1
+			switch {
+			case transaction.Operations[0].(*ir.Send).Destination != ledgerB:
+				return fault{}
+			case !isBehind: // A refusal without a rate keeps the second send in the same producer.
+				refusalCount.Add(1)
+				return fault{refusal: ir.CodeOverloaded}
+			}
+			return fault{refusal: ir.CodeRateLimited, retryAfterMs: 2000, retryRate: 1}
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		var limited sync.WaitGroup
+		defer limited.Wait()
+		defer cancel()
+		limited.Go(func() { _, _ = sdk.Send(ctx, "A", client.Message{Destination: "B"}) }) // It ends with ctx.
+		testnet.WaitUntil(t, "the first send is refused", func() bool { return refusalCount.Load() > 0 })
+		_, err := sdk.Send(ctx, "A", client.Message{Destination: "C"})
+		mustSucceed(t, err)
 	})
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	var limited sync.WaitGroup
-	defer limited.Wait()
-	defer cancel()
-	limited.Go(func() { _, _ = sdk.Send(ctx, "A", client.Message{Destination: "B"}) }) // It ends with ctx.
-	testnet.WaitUntil(t, "the first send is refused", func() bool { return refusalCount.Load() > 0 })
-	_, err := sdk.Send(ctx, "A", client.Message{Destination: "C"})
-	mustSucceed(t, err)
 }
 
 func TestRateLimitOfALinkFailsNoWriteAtItsTimeout(t *testing.T) {
@@ -184,8 +193,7 @@ func TestRateLimitOfALinkFailsNoWriteAtItsTimeout(t *testing.T) {
 			return err
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		runSubtestInVirtualTime(t, name, func(t *testing.T) {
 			var transmissionCount int
 			sdk := startThreeFakeLedgers(t, requestTimeout, func(*ir.ClientTransaction) fault {
 				if transmissionCount++; transmissionCount == 1 {
@@ -196,4 +204,34 @@ func TestRateLimitOfALinkFailsNoWriteAtItsTimeout(t *testing.T) {
 			mustSucceed(t, write(t.Context(), sdk))
 		})
 	}
+}
+
+func TestProducerMergesTransactionsThatALateLeaderHasRefused(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		const messageCount, batchInterval = 50, 5 * time.Millisecond
+		var resumeAt time.Time
+		var admittedCount atomic.Int64
+		ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(*ir.ClientTransaction) fault {
+			if resumeAt.IsZero() {
+				resumeAt = time.Now().Add(time.Second)
+				time.Sleep(2 * messageCount * batchInterval) // All transactions queue behind the first.
+			}
+			if time.Now().Before(resumeAt) {
+				return fault{refusal: ir.CodeOverloaded}
+			}
+			admittedCount.Add(1)
+			return fault{}
+		})
+		producer := newProducer(t, sdk, client.ProducerOptions{BatchInterval: batchInterval})
+		var results []sendResult
+		for index := range messageCount {
+			mustSucceed(t, producer.Send(t.Context(), newOrderedMessage(strconv.Itoa(index), ""),
+				func(id ir.MessageID, err error) { results = append(results, sendResult{index, id, err}) }))
+			time.Sleep(batchInterval)
+		}
+		mustSucceed(t, producer.Close(t.Context()))
+		if saved := ledger.getPayloads(); checkResults(t, results, saved) > 0 || len(saved) != messageCount || admittedCount.Load() > 2 {
+			t.Errorf("the ledger saved %d messages in %d transactions, expected %d in at most 2", len(saved), admittedCount.Load(), messageCount)
+		}
+	})
 }

@@ -70,8 +70,7 @@ func TestSilentStreamFailsOverOnlyOnEvidence(t *testing.T) {
 		"slow leader":   {probedReplica{silence: time.Second, status: leading}, "A-r1", "A-r1"},
 		"during a vote": {probedReplica{silence: time.Second}, "", "A-r1"},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		runSubtestInVirtualTime(t, name, func(t *testing.T) {
 			description := &topology.Topology{Ledgers: []topology.Ledger{{Name: "A", Replicas: 4}}}
 			newService := func(name string) hopgatev1connect.LedgerServiceHandler {
 				if test.first.name = name; name == "A-r1" {

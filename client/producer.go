@@ -28,11 +28,11 @@ type ProducerOptions struct {
 	RefuseWhenFull bool
 	// RefuseWhenOverloaded makes Send fail at once with the ledger's ir.CodeOverloaded or
 	// ir.CodeRateLimited while the ledger refuses this producer's transactions. It bounds the backlog
-	// of an open-loop sender. It is off because buffering hides a short overload (journal/overload.md).
+	// of an open-loop sender. It is off because buffering hides a short overload (journal/decisions/overload.md).
 	RefuseWhenOverloaded bool
 	// ContinueAfterRefusal lets an ordered channel continue past a message that failed without an
 	// effect. It suits a sender whose messages supersede each other. It is off because the gap cannot be
-	// repaired (journal/link-rate-limit-skips-ordered-messages.md).
+	// repaired (journal/bugs/sdk/link-rate-limit-skips-ordered-messages.md).
 	ContinueAfterRefusal bool
 	// StallTimeout, plus the ledger's finality delay, is how long the producer tries a ledger that
 	// answers no transaction. It then fails all that it holds, and goes on with later messages. Those of

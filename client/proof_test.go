@@ -41,32 +41,34 @@ func (s settledSource) GetProof(
 }
 
 func TestSourceAnswersForASettledMessageWithoutTheDestination(t *testing.T) {
-	n := forgetest.New(t)
-	source := settledSource{proof: n.Prove(n.Send(forgetest.NewMessage(1)), ir.VerdictExecuted, 0).Encode()}
-	description := &topology.Topology{
-		Ledgers: []topology.Ledger{{Name: "A", Replicas: 4}, {Name: "B", Replicas: 4}},
-		Links:   []topology.Link{{Between: []string{"A", "B"}, Protocol: "light_client"}},
-	}
-	sdk := startFakeNetwork(t, description, client.Options{}, func(name string) hopgatev1connect.LedgerServiceHandler {
-		if name[0] == 'A' {
-			return source
+	runInVirtualTime(t, func(t *testing.T) {
+		n := forgetest.New(t)
+		source := settledSource{proof: n.Prove(n.Send(forgetest.NewMessage(1)), ir.VerdictExecuted, 0).Encode()}
+		description := &topology.Topology{
+			Ledgers: []topology.Ledger{{Name: "A", Replicas: 4}, {Name: "B", Replicas: 4}},
+			Links:   []topology.Link{{Between: []string{"A", "B"}, Protocol: "light_client"}},
 		}
-		return hopgatev1connect.UnimplementedLedgerServiceHandler{}
+		sdk := startFakeNetwork(t, description, client.Options{}, func(name string) hopgatev1connect.LedgerServiceHandler {
+			if name[0] == 'A' {
+				return source
+			}
+			return hopgatev1connect.UnimplementedLedgerServiceHandler{}
+		})
+		settled := ir.MessageID{Stream: ir.Stream{Source: 1, Destination: 2, Application: "inbox"}, Sequence: 1}
+		pending := ir.MessageID{Stream: settled.Stream, Sequence: 2}
+		for _, digest := range []ir.Hash{{}, {1}} {
+			if _, err := sdk.GetProofByDigest(t.Context(), settled, digest); err != nil {
+				t.Errorf("the proof for the digest %s has the error %v", digest, err)
+			}
+			if _, err := sdk.GetProofByDigest(t.Context(), pending, digest); ir.GetCode(err) != ir.CodeUnavailable {
+				t.Errorf("the proof of a pending message has the error %v, expected unavailable", err)
+			}
+		}
+		if proof, err := sdk.GetProofByDigest(t.Context(), settled, ir.Hash{2}); ir.GetCode(err) != ir.CodeUnavailable {
+			t.Errorf("another digest has the proof %v and the error %v, expected unavailable", proof, err)
+		}
+		if status, err := sdk.GetStatus(t.Context(), settled); err != nil || !status.ResultUnknown {
+			t.Errorf("the status is %+v with the error %v, expected an unknown result", status, err)
+		}
 	})
-	settled := ir.MessageID{Stream: ir.Stream{Source: 1, Destination: 2, Application: "inbox"}, Sequence: 1}
-	pending := ir.MessageID{Stream: settled.Stream, Sequence: 2}
-	for _, digest := range []ir.Hash{{}, {1}} {
-		if _, err := sdk.GetProofByDigest(t.Context(), settled, digest); err != nil {
-			t.Errorf("the proof for the digest %s has the error %v", digest, err)
-		}
-		if _, err := sdk.GetProofByDigest(t.Context(), pending, digest); ir.GetCode(err) != ir.CodeUnavailable {
-			t.Errorf("the proof of a pending message has the error %v, expected unavailable", err)
-		}
-	}
-	if proof, err := sdk.GetProofByDigest(t.Context(), settled, ir.Hash{2}); ir.GetCode(err) != ir.CodeUnavailable {
-		t.Errorf("another digest has the proof %v and the error %v, expected unavailable", proof, err)
-	}
-	if status, err := sdk.GetStatus(t.Context(), settled); err != nil || !status.ResultUnknown {
-		t.Errorf("the status is %+v with the error %v, expected an unknown result", status, err)
-	}
 }

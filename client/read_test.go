@@ -103,49 +103,57 @@ func expectReaders(t *testing.T, sdk *client.Client, expectedNames ...string) {
 }
 
 func TestReadsMoveToNewLeader(t *testing.T) {
-	group, sdk := startNamedReplicas(t, client.Options{})
-	group.setState("B-r3")
-	expectReaders(t, sdk, "B-r1", "B-r3")
-	group.setState("B-r3", "B-r3")
-	expectReaders(t, sdk, "B-r4")
-	group.setState("B-r3")
-	expectReaders(t, sdk, "B-r4") // An unchanged leader does not undo the failover.
+	runInVirtualTime(t, func(t *testing.T) {
+		group, sdk := startNamedReplicas(t, client.Options{})
+		group.setState("B-r3")
+		expectReaders(t, sdk, "B-r1", "B-r3")
+		group.setState("B-r3", "B-r3")
+		expectReaders(t, sdk, "B-r4")
+		group.setState("B-r3")
+		expectReaders(t, sdk, "B-r4") // An unchanged leader does not undo the failover.
+	})
 }
 
 func TestPreferFollowers(t *testing.T) {
-	group, sdk := startNamedReplicas(t, client.Options{PreferFollowers: true})
-	expectReaders(t, sdk, "B-r2", "B-r2")
-	group.setState("B-r2")
-	expectReaders(t, sdk, "B-r2", "B-r3")
-	err := sdk.FollowQuery(t.Context(), "B", "inbox", nil, func(name []byte) error { return errors.New(string(name)) })
-	if err.Error() != "B-r3" {
-		t.Errorf("the stream returned %v, expected B-r3", err)
-	}
-	group.setState("B-r2", "B-r3", "B-r4")
-	expectReaders(t, sdk, "B-r1")
-	group.setState("B-r2", "B-r1", "B-r3", "B-r4")
-	expectReaders(t, sdk, "B-r2")
-	group.setState("B-r2")
-	expectReaders(t, sdk, "B-r3")
+	runInVirtualTime(t, func(t *testing.T) {
+		group, sdk := startNamedReplicas(t, client.Options{PreferFollowers: true})
+		expectReaders(t, sdk, "B-r2", "B-r2")
+		group.setState("B-r2")
+		expectReaders(t, sdk, "B-r2", "B-r3")
+		err := sdk.FollowQuery(t.Context(), "B", "inbox", nil, func(name []byte) error { return errors.New(string(name)) })
+		if err.Error() != "B-r3" {
+			t.Errorf("the stream returned %v, expected B-r3", err)
+		}
+		group.setState("B-r2", "B-r3", "B-r4")
+		expectReaders(t, sdk, "B-r1")
+		group.setState("B-r2", "B-r1", "B-r3", "B-r4")
+		expectReaders(t, sdk, "B-r2")
+		group.setState("B-r2")
+		expectReaders(t, sdk, "B-r3")
+	})
 }
 
 func TestStatusIsHedgedToSecondReplica(t *testing.T) {
-	_, sdk := startNamedReplicas(t, client.Options{})
-	id, err := sdk.ParseMessageID(t.Context(), "A/B/inbox/1")
-	mustSucceed(t, err)
-	status, err := sdk.GetStatusByDigest(t.Context(), id, ir.Hash{1})
-	mustSucceed(t, err)
-	if string(status.Result) != "B-r2" {
-		t.Errorf("the status is %+v, expected the result B-r2", status)
-	}
-	expectReaders(t, sdk, "B-r1")
+	runInVirtualTime(t, func(t *testing.T) {
+		_, sdk := startNamedReplicas(t, client.Options{})
+		id, err := sdk.ParseMessageID(t.Context(), "A/B/inbox/1")
+		mustSucceed(t, err)
+		status, err := sdk.GetStatusByDigest(t.Context(), id, ir.Hash{1})
+		mustSucceed(t, err)
+		if string(status.Result) != "B-r2" {
+			t.Errorf("the status is %+v, expected the result B-r2", status)
+		}
+		expectReaders(t, sdk, "B-r1")
+	})
 }
 
 func TestOnlyClockReadsSendTheClientTime(t *testing.T) {
-	for _, clockReads := range []bool{false, true} {
-		_, sdk := startNamedReplicas(t, client.Options{ClockReads: clockReads})
-		if overview, err := sdk.GetOverview(t.Context(), "B"); err != nil || (overview.Ledger != "") != clockReads {
-			t.Errorf("with ClockReads %v the header is %q and the error is %v", clockReads, overview.GetLedger(), err)
+	runInVirtualTime(t, func(t *testing.T) {
+		for _, clockReads := range []bool{false, true} {
+			_, sdk := startNamedReplicas(t, client.Options{ClockReads: clockReads})
+			if overview, err := sdk.GetOverview(t.Context(), "B"); err != nil || (overview.Ledger != "") != clockReads {
+				t.Errorf("with ClockReads %v the header is %q and the error is %v", clockReads, overview.GetLedger(), err)
+			}
 		}
-	}
+	})
 }

@@ -28,8 +28,7 @@ func isReconciliation(transaction *ir.ClientTransaction) bool {
 // The restored ledger refuses every send for load until isAdmitting is set, and admits a reconciliation at any time.
 func TestReconciliationOvertakesNoEarlierOrderedMessage(t *testing.T) {
 	for _, name := range []string{"buffered", "in flight", "single", "keyed"} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		runSubtestInVirtualTime(t, name, func(t *testing.T) {
 			var isAdmitting, isReconciled atomic.Bool
 			transmitted := make(chan struct{})
 			signalTransmission := sync.OnceFunc(func() { close(transmitted) })
@@ -79,12 +78,14 @@ func TestReconciliationOvertakesNoEarlierOrderedMessage(t *testing.T) {
 }
 
 func TestCallbackOfTheLastOrderedMessageCanReconcile(t *testing.T) {
-	_, sdk := startLedgerWithFirstFault(t, fault{operationRefusal: ir.CodeRolledBack})
-	producer, result := newProducer(t, sdk, client.ProducerOptions{}), make(chan error, 1)
-	mustSucceed(t, producer.Send(t.Context(), newOrderedMessage("m1", ""), func(ir.MessageID, error) {
-		result <- reconcileChannels(t.Context(), sdk)
-	}))
-	mustSucceed(t, <-result)
+	runInVirtualTime(t, func(t *testing.T) {
+		_, sdk := startLedgerWithFirstFault(t, fault{operationRefusal: ir.CodeRolledBack})
+		producer, result := newProducer(t, sdk, client.ProducerOptions{}), make(chan error, 1)
+		mustSucceed(t, producer.Send(t.Context(), newOrderedMessage("m1", ""), func(ir.MessageID, error) {
+			result <- reconcileChannels(t.Context(), sdk)
+		}))
+		mustSucceed(t, <-result)
+	})
 }
 
 func (l *fakeLedger) GetOverview(
@@ -97,8 +98,7 @@ func (l *fakeLedger) GetOverview(
 func TestReconciliationEndsARefusedResendOnlyOfAnUnreconciledClient(t *testing.T) {
 	for _, code := range []ir.Code{ir.CodePaused, ir.CodeBacklogFull} {
 		for _, unreconciledOwner := range []string{"admin", "other"} {
-			t.Run(string(code)+", "+unreconciledOwner, func(t *testing.T) {
-				t.Parallel()
+			runSubtestInVirtualTime(t, string(code)+", "+unreconciledOwner, func(t *testing.T) {
 				var isResumed atomic.Bool
 				ledger, sdk := startResends(t, []client.Message{newOrderedMessage("m2", "")}, func(*ir.ClientTransaction) fault {
 					if isResumed.Load() {
@@ -124,35 +124,39 @@ func TestReconciliationEndsARefusedResendOnlyOfAnUnreconciledClient(t *testing.T
 }
 
 func TestIdleProducerSavesTheLostMessagesAfterAReconciliation(t *testing.T) {
-	var producers []ir.ProducerID
-	ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
-		if !isReconciliation(transaction) && !slices.Contains(producers, transaction.Producer) {
-			producers = append(producers, transaction.Producer)
+	runInVirtualTime(t, func(t *testing.T) {
+		var producers []ir.ProducerID
+		ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
+			if !isReconciliation(transaction) && !slices.Contains(producers, transaction.Producer) {
+				producers = append(producers, transaction.Producer)
+			}
+			if transaction.Producer == producers[0] && transaction.Sequence > 1 {
+				return fault{refusal: ir.CodeRolledBack}
+			}
+			return fault{}
+		})
+		producer := newProducer(t, sdk, client.ProducerOptions{})
+		mustSucceed(t, <-startOrderedSend(t, producer, "m1"))
+		for _, payload := range []string{"lost 1", "lost 2"} {
+			mustSucceed(t, reconcileChannels(t.Context(), sdk))
+			mustSucceed(t, <-startOrderedSend(t, producer, payload))
 		}
-		if transaction.Producer == producers[0] && transaction.Sequence > 1 {
-			return fault{refusal: ir.CodeRolledBack}
+		if expectPayloads(t, ledger, "m1", "lost 1", "lost 2"); len(producers) != 2 {
+			t.Errorf("the producer used %d IDs, expected 2", len(producers))
 		}
-		return fault{}
 	})
-	producer := newProducer(t, sdk, client.ProducerOptions{})
-	mustSucceed(t, <-startOrderedSend(t, producer, "m1"))
-	for _, payload := range []string{"lost 1", "lost 2"} {
-		mustSucceed(t, reconcileChannels(t.Context(), sdk))
-		mustSucceed(t, <-startOrderedSend(t, producer, payload))
-	}
-	if expectPayloads(t, ledger, "m1", "lost 1", "lost 2"); len(producers) != 2 {
-		t.Errorf("the producer used %d IDs, expected 2", len(producers))
-	}
 }
 
 func TestReconciliationReplacesAProducerFromBeforeTheRestore(t *testing.T) {
-	_, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
-		if transaction.Sequence > 1 {
-			return fault{refusal: ir.CodeRolledBack}
-		}
-		return fault{}
+	runInVirtualTime(t, func(t *testing.T) {
+		_, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
+			if transaction.Sequence > 1 {
+				return fault{refusal: ir.CodeRolledBack}
+			}
+			return fault{}
+		})
+		_, err := sdk.Send(t.Context(), "A", newOrderedMessage("m1", ""))
+		mustSucceed(t, err)
+		mustSucceed(t, reconcileChannels(t.Context(), sdk))
 	})
-	_, err := sdk.Send(t.Context(), "A", newOrderedMessage("m1", ""))
-	mustSucceed(t, err)
-	mustSucceed(t, reconcileChannels(t.Context(), sdk))
 }

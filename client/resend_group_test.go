@@ -43,7 +43,7 @@ func TestResendsOfChannelsShareTransactions(t *testing.T) {
 		"more bytes than a group":     {8, 50 << 10, 12},
 		"channel above a transaction": {2, 256<<10 - 8, 8},
 	} {
-		t.Run(name, func(t *testing.T) {
+		runSubtestInVirtualTime(t, name, func(t *testing.T) {
 			var messages []client.Message
 			for index := range 7 {
 				suffix := strconv.Itoa(index) + strings.Repeat(" ", test.paddingSize)
@@ -77,66 +77,72 @@ func TestResendsOfChannelsShareTransactions(t *testing.T) {
 // The ledger refuses everything after a message of another channel than 0, as its fence for all channels does.
 func TestRefusedResendsStarveNoOtherChannel(t *testing.T) {
 	t.Parallel()
-	var started atomic.Pointer[fakeLedger]
-	messages := newChannelMessages(8, "m1")
-	messages[0].Application = "other"
-	ledger, sdk := startResends(t, messages, func(transaction *ir.ClientTransaction) fault {
-		current := started.Load()
-		if current == nil || transaction.Operations[0].(*ir.Send).Channel != "0" {
-			return fault{operationRefusal: ir.CodeBacklogFull, detailPrefix: ir.NotRunPrefix}
-		}
-		current.fenceSequence = 0 // The fake ledger would apply the resend's fence to the producer of m2.
-		return fault{acceptedCount: 1}
+	runInVirtualTime(t, func(t *testing.T) {
+		var started atomic.Pointer[fakeLedger]
+		messages := newChannelMessages(8, "m1")
+		messages[0].Application = "other"
+		ledger, sdk := startResends(t, messages, func(transaction *ir.ClientTransaction) fault {
+			current := started.Load()
+			if current == nil || transaction.Operations[0].(*ir.Send).Channel != "0" {
+				return fault{operationRefusal: ir.CodeBacklogFull, detailPrefix: ir.NotRunPrefix}
+			}
+			current.fenceSequence = 0 // The fake ledger would apply the resend's fence to the producer of m2.
+			return fault{acceptedCount: 1}
+		})
+		started.Store(ledger)
+		messages[0].Payload = []byte("0 m2")
+		_, err := sdk.Send(t.Context(), "A", messages[0])
+		mustSucceed(t, err)
+		expectPayloads(t, ledger, "0 m1", "0 m2")
 	})
-	started.Store(ledger)
-	messages[0].Payload = []byte("0 m2")
-	_, err := sdk.Send(t.Context(), "A", messages[0])
-	mustSucceed(t, err)
-	expectPayloads(t, ledger, "0 m1", "0 m2")
 }
 
 // The overload delays the answer to the second resend by 1 s, in which the producer of m2 gets heartbeats.
 func TestUnansweredResendReportsNoOutdatedRefusal(t *testing.T) {
 	t.Parallel()
-	transactionCount, resumed := 0, make(chan struct{})
-	faults := slices.Concat([]fault{{operationRefusal: ir.CodePaused}},
-		slices.Repeat([]fault{{refusal: ir.CodeOverloaded}}, 6))
-	ledger, sdk := startResends(t, []client.Message{newOrderedMessage("m1", "")}, func(*ir.ClientTransaction) fault {
-		if transactionCount++; transactionCount == 2 {
-			close(resumed)
-		}
-		if transactionCount <= len(faults) {
-			return faults[transactionCount-1]
-		}
-		return fault{}
+	runInVirtualTime(t, func(t *testing.T) {
+		transactionCount, resumed := 0, make(chan struct{})
+		faults := slices.Concat([]fault{{operationRefusal: ir.CodePaused}},
+			slices.Repeat([]fault{{refusal: ir.CodeOverloaded}}, 6))
+		ledger, sdk := startResends(t, []client.Message{newOrderedMessage("m1", "")}, func(*ir.ClientTransaction) fault {
+			if transactionCount++; transactionCount == 2 {
+				close(resumed)
+			}
+			if transactionCount <= len(faults) {
+				return faults[transactionCount-1]
+			}
+			return fault{}
+		})
+		<-resumed
+		mustSucceed(t, <-startOrderedSend(t, newProducer(t, sdk, client.ProducerOptions{}), "m2"))
+		expectPayloads(t, ledger, "m1", "m2")
 	})
-	<-resumed
-	mustSucceed(t, <-startOrderedSend(t, newProducer(t, sdk, client.ProducerOptions{}), "m2"))
-	expectPayloads(t, ledger, "m1", "m2")
 }
 
 func TestLargeRefusedResendBacksOffUntilASenderWaits(t *testing.T) {
 	t.Parallel()
-	const refusalCount = 4
-	payload, transactionCount := strings.Repeat("x", 256<<10), 0
-	refusalTimes := make(chan time.Time, refusalCount)
-	messages := []client.Message{newOrderedMessage(payload, "")}
-	ledger, sdk := startResends(t, messages, func(*ir.ClientTransaction) fault {
-		if transactionCount++; transactionCount > refusalCount {
-			return fault{}
+	runInVirtualTime(t, func(t *testing.T) {
+		const refusalCount = 4
+		payload, transactionCount := strings.Repeat("x", 256<<10), 0
+		refusalTimes := make(chan time.Time, refusalCount)
+		messages := []client.Message{newOrderedMessage(payload, "")}
+		ledger, sdk := startResends(t, messages, func(*ir.ClientTransaction) fault {
+			if transactionCount++; transactionCount > refusalCount {
+				return fault{}
+			}
+			refusalTimes <- time.Now()
+			return fault{operationRefusal: ir.CodeBacklogFull}
+		})
+		first, _, _, last := <-refusalTimes, <-refusalTimes, <-refusalTimes, <-refusalTimes
+		if duration := last.Sub(first); duration < 7*time.Second {
+			t.Errorf("%d refused resends took %v, expected at least 7s", refusalCount, duration)
 		}
-		refusalTimes <- time.Now()
-		return fault{operationRefusal: ir.CodeBacklogFull}
+		ctx, cancel := context.WithTimeout(t.Context(), 7*time.Second) // The current backoff is 8 s.
+		defer cancel()
+		_, err := sdk.Send(ctx, "A", newOrderedMessage("m2", ""))
+		mustSucceed(t, err)
+		if saved := ledger.getPayloads(); !slices.Equal(saved, []string{payload, "m2"}) {
+			t.Errorf("the ledger saved %.10q, expected the large payload and m2", saved)
+		}
 	})
-	first, _, _, last := <-refusalTimes, <-refusalTimes, <-refusalTimes, <-refusalTimes
-	if duration := last.Sub(first); duration < 7*time.Second {
-		t.Errorf("%d refused resends took %v, expected at least 7s", refusalCount, duration)
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), 7*time.Second) // The current backoff is 8 s.
-	defer cancel()
-	_, err := sdk.Send(ctx, "A", newOrderedMessage("m2", ""))
-	mustSucceed(t, err)
-	if saved := ledger.getPayloads(); !slices.Equal(saved, []string{payload, "m2"}) {
-		t.Errorf("the ledger saved %.10q, expected the large payload and m2", saved)
-	}
 }

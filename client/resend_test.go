@@ -39,50 +39,53 @@ func expectPayloads(t *testing.T, ledger *fakeLedger, expected ...string) {
 
 func TestRateLimitedResubmissionSkipsNoOrderedMessage(t *testing.T) {
 	t.Parallel()
-	var isHealed atomic.Bool
-	refusalCount := 0
-	ledger, sdk := startFakeLedger(t, func(*ir.ClientTransaction) fault {
-		if !isHealed.Load() {
-			return fault{disconnect: true, drop: true}
-		}
-		if refusalCount++; refusalCount <= 2 {
-			return fault{operationRefusal: ir.CodeRateLimited}
-		}
-		return fault{}
+	runInVirtualTime(t, func(t *testing.T) {
+		var isHealed atomic.Bool
+		refusalCount := 0
+		ledger, sdk := startFakeLedger(t, func(*ir.ClientTransaction) fault {
+			if !isHealed.Load() {
+				return fault{disconnect: true, drop: true}
+			}
+			if refusalCount++; refusalCount <= 2 {
+				return fault{operationRefusal: ir.CodeRateLimited}
+			}
+			return fault{}
+		})
+		producer := newProducer(t, sdk, client.ProducerOptions{StallTimeout: 5 * time.Second})
+		expectUnknownFate(t, <-startOrderedSend(t, producer, "m1"))
+		isHealed.Store(true)
+		mustSucceed(t, <-startOrderedSend(t, producer, "m2"))
+		expectPayloads(t, ledger, "m1", "m2")
 	})
-	producer := newProducer(t, sdk, client.ProducerOptions{StallTimeout: 5 * time.Second})
-	expectUnknownFate(t, <-startOrderedSend(t, producer, "m1"))
-	isHealed.Store(true)
-	mustSucceed(t, <-startOrderedSend(t, producer, "m2"))
-	expectPayloads(t, ledger, "m1", "m2")
 }
 
 func TestPausedResubmissionFailsTheLaterMessagesOfItsChannel(t *testing.T) {
 	t.Parallel()
-	var next atomic.Pointer[fault]
-	next.Store(&fault{disconnect: true, drop: true})
-	ledger, sdk := startFakeLedger(t, func(*ir.ClientTransaction) fault { return *next.Load() })
-	producer := newProducer(t, sdk, client.ProducerOptions{StallTimeout: 5 * time.Second})
-	expectUnknownFate(t, <-startOrderedSend(t, producer, "m1"))
-	next.Store(&fault{operationRefusal: ir.CodePaused})
-	err := <-startOrderedSend(t, producer, "m2")
-	if ir.GetCode(err) != ir.CodePaused {
-		t.Fatalf("m2 has the error %v, expected paused", err)
-	}
-	next.Store(&fault{})
-	for deadline := time.Now().Add(time.Minute); ir.GetCode(err) == ir.CodePaused && time.Now().Before(deadline); {
-		mustSucceed(t, producer.Flush(t.Context()))
-		err = <-startOrderedSend(t, producer, "m2")
-	}
-	mustSucceed(t, err)
-	expectPayloads(t, ledger, "m1", "m2")
+	runInVirtualTime(t, func(t *testing.T) {
+		var next atomic.Pointer[fault]
+		next.Store(&fault{disconnect: true, drop: true})
+		ledger, sdk := startFakeLedger(t, func(*ir.ClientTransaction) fault { return *next.Load() })
+		producer := newProducer(t, sdk, client.ProducerOptions{StallTimeout: 5 * time.Second})
+		expectUnknownFate(t, <-startOrderedSend(t, producer, "m1"))
+		next.Store(&fault{operationRefusal: ir.CodePaused})
+		err := <-startOrderedSend(t, producer, "m2")
+		if ir.GetCode(err) != ir.CodePaused {
+			t.Fatalf("m2 has the error %v, expected paused", err)
+		}
+		next.Store(&fault{})
+		for deadline := time.Now().Add(time.Minute); ir.GetCode(err) == ir.CodePaused && time.Now().Before(deadline); {
+			mustSucceed(t, producer.Flush(t.Context()))
+			err = <-startOrderedSend(t, producer, "m2")
+		}
+		mustSucceed(t, err)
+		expectPayloads(t, ledger, "m1", "m2")
+	})
 }
 
 // The caller is told that m1 had no effect, so a resend of m2 would skip it.
 func TestUnknownFateBehindARefusedMessageIsNotResent(t *testing.T) {
 	for _, code := range []ir.Code{ir.CodePaused, ir.CodeRateLimited} {
-		t.Run(string(code), func(t *testing.T) {
-			t.Parallel()
+		runSubtestInVirtualTime(t, string(code), func(t *testing.T) {
 			var isHealed atomic.Bool
 			var original ir.ProducerID
 			hasSecond, transmitted := false, make(chan struct{})
@@ -119,8 +122,7 @@ func TestRefusalAfterTheEndOfTheContextSkipsNoOrderedMessage(t *testing.T) {
 		"operation":   {operationRefusal: ir.CodePaused},
 		"transaction": {refusal: ir.CodeBacklogFull},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		runSubtestInVirtualTime(t, name, func(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
 			returned := make(chan struct{})
@@ -175,42 +177,46 @@ func startResends(
 // The resend saves one message every 500 ms, and takes 6 s in total.
 func TestProducerDoesNotStallBehindAResendThatSavesMessages(t *testing.T) {
 	t.Parallel()
-	const messageCount = 14
-	messages := slices.Repeat([]client.Message{newOrderedMessage("m1", "")}, messageCount)
-	var started atomic.Pointer[fakeLedger]
-	ledger, sdk := startResends(t, messages, func(*ir.ClientTransaction) fault {
-		if current := started.Load(); current != nil {
-			current.fenceSequence = 0 // The fake ledger would apply the resend's fence to the producer of m2.
-		}
-		return fault{acceptedCount: 1}
+	runInVirtualTime(t, func(t *testing.T) {
+		const messageCount = 14
+		messages := slices.Repeat([]client.Message{newOrderedMessage("m1", "")}, messageCount)
+		var started atomic.Pointer[fakeLedger]
+		ledger, sdk := startResends(t, messages, func(*ir.ClientTransaction) fault {
+			if current := started.Load(); current != nil {
+				current.fenceSequence = 0 // The fake ledger would apply the resend's fence to the producer of m2.
+			}
+			return fault{acceptedCount: 1}
+		})
+		started.Store(ledger)
+		producer := newProducer(t, sdk, client.ProducerOptions{StallTimeout: 4 * time.Second})
+		mustSucceed(t, <-startOrderedSend(t, producer, "m2"))
+		expectPayloads(t, ledger, append(slices.Repeat([]string{"m1"}, messageCount), "m2")...)
 	})
-	started.Store(ledger)
-	producer := newProducer(t, sdk, client.ProducerOptions{StallTimeout: 4 * time.Second})
-	mustSucceed(t, <-startOrderedSend(t, producer, "m2"))
-	expectPayloads(t, ledger, append(slices.Repeat([]string{"m1"}, messageCount), "m2")...)
 }
 
 // A ledger that was restored under rules version 4 refuses each new producer without a scope.
 func TestResendOfAnUnknownFateSignsTheIncarnation(t *testing.T) {
 	t.Parallel()
-	var original ir.ProducerID
-	var isHealed atomic.Bool
-	ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
-		switch original = cmp.Or(original, transaction.Producer); {
-		case !isHealed.Load():
-			return fault{disconnect: true, drop: true}
-		case transaction.Producer == original:
-			return fault{operationRefusal: ir.CodeRateLimited}
-		case !transaction.IsScoped || transaction.Incarnation != 1:
-			return fault{refusal: ir.CodeRolledBack}
-		}
-		return fault{}
+	runInVirtualTime(t, func(t *testing.T) {
+		var original ir.ProducerID
+		var isHealed atomic.Bool
+		ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
+			switch original = cmp.Or(original, transaction.Producer); {
+			case !isHealed.Load():
+				return fault{disconnect: true, drop: true}
+			case transaction.Producer == original:
+				return fault{operationRefusal: ir.CodeRateLimited}
+			case !transaction.IsScoped || transaction.Incarnation != 1:
+				return fault{refusal: ir.CodeRolledBack}
+			}
+			return fault{}
+		})
+		ledger.rulesVersion.Store(4)
+		ledger.incarnation.Store(1)
+		producer := newProducer(t, sdk, client.ProducerOptions{StallTimeout: 3 * time.Second})
+		expectUnknownFate(t, <-startOrderedSend(t, producer, "m1"))
+		isHealed.Store(true)
+		sdk.WaitForRecoveries()
+		expectPayloads(t, ledger, "m1")
 	})
-	ledger.rulesVersion.Store(4)
-	ledger.incarnation.Store(1)
-	producer := newProducer(t, sdk, client.ProducerOptions{StallTimeout: 3 * time.Second})
-	expectUnknownFate(t, <-startOrderedSend(t, producer, "m1"))
-	isHealed.Store(true)
-	sdk.WaitForRecoveries()
-	expectPayloads(t, ledger, "m1")
 }

@@ -40,20 +40,22 @@ func (prunedLedger) ListRevisions(
 }
 
 func TestSendDoesNotGetTheVerdictOfALaterMessageWithItsID(t *testing.T) {
-	description := &topology.Topology{
-		Ledgers: []topology.Ledger{{Name: "A", Replicas: 4}, {Name: "B", Replicas: 4}},
-		Links:   []topology.Link{{Between: []string{"A", "B"}, Protocol: "light_client"}},
-	}
-	sdk := startFakeNetwork(t, description, client.Options{}, func(string) hopgatev1connect.LedgerServiceHandler {
-		return prunedLedger{}
+	runInVirtualTime(t, func(t *testing.T) {
+		description := &topology.Topology{
+			Ledgers: []topology.Ledger{{Name: "A", Replicas: 4}, {Name: "B", Replicas: 4}},
+			Links:   []topology.Link{{Between: []string{"A", "B"}, Protocol: "light_client"}},
+		}
+		sdk := startFakeNetwork(t, description, client.Options{}, func(string) hopgatev1connect.LedgerServiceHandler {
+			return prunedLedger{}
+		})
+		id := ir.MessageID{Stream: ir.Stream{Source: 1, Destination: 2, Application: "inbox"}, Sequence: 1}
+		sdk.RecordSend(id, ir.Hash{1}, time.Minute)
+		if status, err := sdk.GetStatus(t.Context(), id); err != nil || status.State != client.StateExecuted {
+			t.Errorf("a send after the source's restart has the status %+v and the error %v", status, err)
+		}
+		sdk.RecordSend(id, ir.Hash{2}, 2*time.Hour)
+		if status, err := sdk.GetStatus(t.Context(), id); ir.GetCode(err) != ir.CodeOutcomeUnknown {
+			t.Errorf("a send before the source's restart has the status %+v and the error %v", status, err)
+		}
 	})
-	id := ir.MessageID{Stream: ir.Stream{Source: 1, Destination: 2, Application: "inbox"}, Sequence: 1}
-	sdk.RecordSend(id, ir.Hash{1}, time.Minute)
-	if status, err := sdk.GetStatus(t.Context(), id); err != nil || status.State != client.StateExecuted {
-		t.Errorf("a send after the source's restart has the status %+v and the error %v", status, err)
-	}
-	sdk.RecordSend(id, ir.Hash{2}, 2*time.Hour)
-	if status, err := sdk.GetStatus(t.Context(), id); ir.GetCode(err) != ir.CodeOutcomeUnknown {
-		t.Errorf("a send before the source's restart has the status %+v and the error %v", status, err)
-	}
 }

@@ -61,6 +61,7 @@ func formatKey(incarnation int, expiry ir.Time) string {
 	return fmt.Sprintf("hk1.%d.%d.%s", incarnation, expiry, strings.Repeat("A", 26))
 }
 
+// It runs in real time, because a virtual time has no monotonic reading.
 func TestKeysKeepTheScopeOfTheirCreation(t *testing.T) {
 	l := startScopedLedger(t, 0)
 	generated, generationErr := l.sdk.NewIdempotencyKey(t.Context(), "A")
@@ -82,76 +83,90 @@ func TestKeysKeepTheScopeOfTheirCreation(t *testing.T) {
 }
 
 func TestProducerFromBeforeTheActivationKeepsItsIncarnation(t *testing.T) {
-	l := startScopedLedger(t, 0)
-	l.rulesVersion.Store(3)
-	l.expectScope("none", "", time.Time{})
-	l.rulesVersion.Store(4)
-	l.incarnation.Store(3)
-	for deadline := time.Now().Add(time.Minute); !l.last.Load().IsScoped && time.Now().Before(deadline); {
-		_ = l.sendMessage("", time.Time{}) // The next send checks the result.
-	}
-	l.expectScope("2", "", time.Time{})
+	runInVirtualTime(t, func(t *testing.T) {
+		l := startScopedLedger(t, 0)
+		l.rulesVersion.Store(3)
+		l.expectScope("none", "", time.Time{})
+		l.rulesVersion.Store(4)
+		l.incarnation.Store(3)
+		for deadline := time.Now().Add(time.Minute); !l.last.Load().IsScoped && time.Now().Before(deadline); {
+			_ = l.sendMessage("", time.Time{}) // The next send checks the result.
+		}
+		l.expectScope("2", "", time.Time{})
+	})
 }
 
 func TestKeyOfAnIdleClientHasTheIncarnationOfARecentRestore(t *testing.T) {
-	l := startScopedLedger(t, 0)
-	l.expectScope("2, earlier key", "undated", time.Time{})
-	time.Sleep(1100 * time.Millisecond)
-	l.incarnation.Store(3)
-	if key, err := l.sdk.NewIdempotencyKey(t.Context(), "A"); !strings.HasPrefix(key, "hk1.3.") {
-		t.Errorf("NewIdempotencyKey returned %q and %v, expected incarnation 3", key, err)
-	}
+	runInVirtualTime(t, func(t *testing.T) {
+		l := startScopedLedger(t, 0)
+		l.expectScope("2, earlier key", "undated", time.Time{})
+		time.Sleep(1100 * time.Millisecond)
+		l.incarnation.Store(3)
+		if key, err := l.sdk.NewIdempotencyKey(t.Context(), "A"); !strings.HasPrefix(key, "hk1.3.") {
+			t.Errorf("NewIdempotencyKey returned %q and %v, expected incarnation 3", key, err)
+		}
+	})
 }
 
 func TestGeneratedKeyIsDatedBelowRulesVersion4(t *testing.T) {
-	l := startScopedLedger(t, 0)
-	l.rulesVersion.Store(3)
-	createdAt := ir.Time(l.timeMs.Load())
-	l.expectScope("none", formatKey(2, createdAt.Add(ir.ProducerRetention)), time.Time{})
-	if actual := l.last.Load().KeyCreatedAt; actual != createdAt {
-		t.Errorf("KeyCreatedAt is %d, expected %d", actual, createdAt)
-	}
-	if err := l.sendMessage(formatKey(1, createdAt.Add(ir.ProducerRetention)), time.Time{}); err == nil {
-		t.Error("a key of an earlier incarnation saved a message")
-	}
+	runInVirtualTime(t, func(t *testing.T) {
+		l := startScopedLedger(t, 0)
+		l.rulesVersion.Store(3)
+		createdAt := ir.Time(l.timeMs.Load())
+		l.expectScope("none", formatKey(2, createdAt.Add(ir.ProducerRetention)), time.Time{})
+		if actual := l.last.Load().KeyCreatedAt; actual != createdAt {
+			t.Errorf("KeyCreatedAt is %d, expected %d", actual, createdAt)
+		}
+		if err := l.sendMessage(formatKey(1, createdAt.Add(ir.ProducerRetention)), time.Time{}); err == nil {
+			t.Error("a key of an earlier incarnation saved a message")
+		}
+	})
 }
 
 func TestRecordOfAGeneratedKeyOutlivesItsTransactions(t *testing.T) {
-	l := startScopedLedger(t, 0)
-	for _, remaining := range []ir.Duration{ir.Minute, 24 * ir.Hour, 30 * ir.Hour} {
-		expiry := ir.Time(l.timeMs.Load()).Add(remaining)
-		l.expectScope("2", formatKey(2, expiry), time.Time{})
-		if validUntil := l.last.Load().ValidUntil; validUntil > expiry || validUntil.Add(ir.ProducerRetention) <= expiry {
-			t.Errorf("ValidUntil is %d, expected a time in the 24 hours up to %d", validUntil, expiry)
+	runInVirtualTime(t, func(t *testing.T) {
+		l := startScopedLedger(t, 0)
+		for _, remaining := range []ir.Duration{ir.Minute, 24 * ir.Hour, 30 * ir.Hour} {
+			expiry := ir.Time(l.timeMs.Load()).Add(remaining)
+			l.expectScope("2", formatKey(2, expiry), time.Time{})
+			if validUntil := l.last.Load().ValidUntil; validUntil > expiry || validUntil.Add(ir.ProducerRetention) <= expiry {
+				t.Errorf("ValidUntil is %d, expected a time in the 24 hours up to %d", validUntil, expiry)
+			}
 		}
-	}
+	})
 }
 
 func TestRepeatOfAnExpiredKeyHasAnUnknownFate(t *testing.T) {
-	l := startScopedLedger(t, 0)
-	err := l.sendMessage(formatKey(2, ir.Time(l.timeMs.Load()-1)), time.Time{})
-	if !errors.Is(err, client.ErrUnknownFate) || ir.GetCode(err) != ir.CodeTransactionExpired || len(l.getPayloads()) > 0 {
-		t.Errorf("the repeat returned %v and saved %q, expected an expiry of unknown fate", err, l.getPayloads())
-	}
+	runInVirtualTime(t, func(t *testing.T) {
+		l := startScopedLedger(t, 0)
+		err := l.sendMessage(formatKey(2, ir.Time(l.timeMs.Load()-1)), time.Time{})
+		if !errors.Is(err, client.ErrUnknownFate) || ir.GetCode(err) != ir.CodeTransactionExpired || len(l.getPayloads()) > 0 {
+			t.Errorf("the repeat returned %v and saved %q, expected an expiry of unknown fate", err, l.getPayloads())
+		}
+	})
 }
 
 func TestDamagedGeneratedKeyIsRefused(t *testing.T) {
-	l := startScopedLedger(t, 0)
-	valid := formatKey(2, ir.Time(l.timeMs.Load()))
-	for _, key := range []string{"hk1.", valid[:len(valid)-1], valid + "\n", formatKey(101, ir.Time(l.timeMs.Load()))} {
-		if err := l.sendMessage(key, time.Time{}); ir.GetCode(err) != ir.CodeInvalidArgument || l.last.Load() != nil {
-			t.Errorf("the key %q has the error %v, expected %s without a transaction", key, err, ir.CodeInvalidArgument)
+	runInVirtualTime(t, func(t *testing.T) {
+		l := startScopedLedger(t, 0)
+		valid := formatKey(2, ir.Time(l.timeMs.Load()))
+		for _, key := range []string{"hk1.", valid[:len(valid)-1], valid + "\n", formatKey(101, ir.Time(l.timeMs.Load()))} {
+			if err := l.sendMessage(key, time.Time{}); ir.GetCode(err) != ir.CodeInvalidArgument || l.last.Load() != nil {
+				t.Errorf("the key %q has the error %v, expected %s without a transaction", key, err, ir.CodeInvalidArgument)
+			}
 		}
-	}
+	})
 }
 
 func TestClientWhoseClockIsBehindWritesToARestoredLedger(t *testing.T) {
-	l := startScopedLedger(t, 3*time.Hour)
-	key, err := l.sdk.NewIdempotencyKey(t.Context(), "A")
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, key := range []string{"", "", key} {
-		l.expectScope("2", key, time.Time{})
-	}
+	runInVirtualTime(t, func(t *testing.T) {
+		l := startScopedLedger(t, 3*time.Hour)
+		key, err := l.sdk.NewIdempotencyKey(t.Context(), "A")
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, key := range []string{"", "", key} {
+			l.expectScope("2", key, time.Time{})
+		}
+	})
 }

@@ -150,6 +150,7 @@ func (p *Producer) handleResponse(s *session, response *hopgatev1.SubmitStreamRe
 		p.recordHeartbeat(response)
 		p.mutex.Lock()
 		s.batches.recordTick(decodeTick(response))
+		p.window.pace.tickInterval = s.batches.tick.interval
 		p.mutex.Unlock()
 		p.client.observeRevision(p.ledger, response.Revision)
 		p.client.startPoll(p.ledger)

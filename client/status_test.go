@@ -35,29 +35,31 @@ func (l *fakeLedger) GetDestinationStatus(_ context.Context, request *connect.Re
 }
 
 func TestStatusWithoutDestination(t *testing.T) {
-	ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, nil)
-	getStatus := func(sequence uint64) *client.Status {
-		ledgers := sdk.Registry().Records().Ledgers
-		id := ir.MessageID{Sequence: sequence}
-		id.Source, id.Destination, id.Application = ledgers[0].ID, ledgers[1].ID, "inbox"
-		status, err := sdk.GetStatus(t.Context(), id)
-		mustSucceed(t, err)
-		return status
-	}
-	ledger.decidedCount.Store(2)
-	if status := getStatus(1); status.State != client.StateExecuted {
-		t.Fatalf("a decided message has the status %+v", status)
-	}
-	if status := getStatus(3); status.State != client.StatePending || status.OutcomeUnknown {
-		t.Errorf("a message that the destination has not decided has the status %+v", status)
-	}
+	runInVirtualTime(t, func(t *testing.T) {
+		ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, nil)
+		getStatus := func(sequence uint64) *client.Status {
+			ledgers := sdk.Registry().Records().Ledgers
+			id := ir.MessageID{Sequence: sequence}
+			id.Source, id.Destination, id.Application = ledgers[0].ID, ledgers[1].ID, "inbox"
+			status, err := sdk.GetStatus(t.Context(), id)
+			mustSucceed(t, err)
+			return status
+		}
+		ledger.decidedCount.Store(2)
+		if status := getStatus(1); status.State != client.StateExecuted {
+			t.Fatalf("a decided message has the status %+v", status)
+		}
+		if status := getStatus(3); status.State != client.StatePending || status.OutcomeUnknown {
+			t.Errorf("a message that the destination has not decided has the status %+v", status)
+		}
 
-	ledger.isDestinationDown.Store(true)
-	if status := getStatus(1); status.State != client.StateExecuted || status.OutcomeUnknown || !slices.Contains(status.Unreachable, "B") {
-		t.Errorf("a message whose outcome the client has returned has the status %+v", status)
-	}
-	status := getStatus(2)
-	if status.State != client.StatePending || !status.OutcomeUnknown || !strings.HasPrefix(status.Reason, "the outcome is unknown because the destination B does not answer") {
-		t.Errorf("a message with an outcome that the client has not read has the status %+v", status)
-	}
+		ledger.isDestinationDown.Store(true)
+		if status := getStatus(1); status.State != client.StateExecuted || status.OutcomeUnknown || !slices.Contains(status.Unreachable, "B") {
+			t.Errorf("a message whose outcome the client has returned has the status %+v", status)
+		}
+		status := getStatus(2)
+		if status.State != client.StatePending || !status.OutcomeUnknown || !strings.HasPrefix(status.Reason, "the outcome is unknown because the destination B does not answer") {
+			t.Errorf("a message with an outcome that the client has not read has the status %+v", status)
+		}
+	})
 }

@@ -139,7 +139,7 @@ type Status struct {
 	// BlockerID is the undecided message at the head of the channel with BlockedByPredecessor, and the failed one
 	// with BlockedByClosedChannel. It is empty for messages that were saved under rules version 1.
 	BlockerID string `json:"blocker_id,omitempty"`
-	// ExpectedBy is when the outcome of the attempt in Hops is final if nothing fails.
+	// ExpectedBy is when the outcome of the attempt in Hops is final if nothing fails. It is zero for a withheld message.
 	ExpectedBy time.Time `json:"expected_by,omitzero"`
 	Cancelling bool      `json:"cancelling,omitempty"`
 

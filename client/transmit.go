@@ -27,7 +27,7 @@ func (p *Producer) hasFullBatch() bool {
 
 // takeBatch moves operations from the queue into a new transaction. Their channels must admit the first one.
 func (p *Producer) takeBatch(now time.Time) *transaction {
-	maxCount := min(len(p.queue), p.getMaxBatchLength(), p.window.pace.getOperationCount(pacedBatchDuration, now))
+	maxCount := min(len(p.queue), p.getMaxBatchLength(), p.window.pace.getOperationCount(p.window.pace.getBatchDuration(), now))
 	batch := &transaction{ClientTransaction: ir.ClientTransaction{
 		Ledger: p.ledger, Sender: p.client.Name(), Operations: make([]ir.Operation, 0, maxCount),
 	}}

@@ -221,6 +221,10 @@ func (t *listTracer) findPredecessors(ctx context.Context, statuses []*Status) {
 }
 
 func (t *listTracer) traceAttempt(ctx context.Context, status *Status, source *hopgatev1.SourceStatus, budget *int) {
+	if source.Withheld { // It has no batch, so it shares no trace.
+		t.client.walkAttempts(ctx, status, source, t.arrivals)
+		return
+	}
 	attempt := getLatestAttempt(source)
 	var links []ir.LinkID
 	for _, link := range attempt.Path {

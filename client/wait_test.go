@@ -110,37 +110,39 @@ func (r watchedReplica) GetDestinationStatuses(
 
 // Without the reports, the last waits would first read after 150 s.
 func TestWaitsAreWokenByTheDestinationAndShareTheirReads(t *testing.T) {
-	ledgers := &watchedLedgers{decided: make(chan struct{})}
-	description := &topology.Topology{
-		Ledgers: []topology.Ledger{{Name: "A", Replicas: 4}, {Name: "B", Replicas: 4}},
-		Links:   []topology.Link{{Between: []string{"A", "B"}, Protocol: "light_client"}},
-	}
-	sdk := startFakeNetwork(t, description, client.Options{FailoverTimeout: time.Minute}, func(name string) hopgatev1connect.LedgerServiceHandler {
-		return watchedReplica{watchedLedgers: ledgers, isSource: strings.HasPrefix(name, "A")}
-	})
-	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Second)
-	defer cancel()
-	var group errgroup.Group
-	for sequence := range uint64(watchedCount) {
-		group.Go(func() error {
-			id := ir.MessageID{Stream: ir.Stream{Source: 1, Destination: 2, Application: "inbox"}, Sequence: sequence + 1}
-			text := sdk.FormatMessageID(id)
-			digest, isExecuted := getSavedDigest(text), getSavedDigest(text) == watchedDigest
-			if sequence%3 > 0 {
-				digest = ir.Hash{}
-			}
-			status, err := sdk.WaitForOutcomeByDigest(ctx, id, digest, nil)
-			if err == nil && ((status.State == client.StateExecuted) != isExecuted || status.ID != text) {
-				err = fmt.Errorf("the status of %v is %+v", id, status)
-			}
-			return err
+	runInVirtualTime(t, func(t *testing.T) {
+		ledgers := &watchedLedgers{decided: make(chan struct{})}
+		description := &topology.Topology{
+			Ledgers: []topology.Ledger{{Name: "A", Replicas: 4}, {Name: "B", Replicas: 4}},
+			Links:   []topology.Link{{Between: []string{"A", "B"}, Protocol: "light_client"}},
+		}
+		sdk := startFakeNetwork(t, description, client.Options{FailoverTimeout: time.Minute}, func(name string) hopgatev1connect.LedgerServiceHandler {
+			return watchedReplica{watchedLedgers: ledgers, isSource: strings.HasPrefix(name, "A")}
 		})
-	}
-	testnet.WaitUntil(t, "every wait is registered", func() bool { return sdk.CountWaiters() == watchedCount })
-	ledgers.isDecided.Store(true)
-	close(ledgers.decided)
-	mustSucceed(t, group.Wait())
-	if readCount, batchCount := ledgers.readCount.Load(), ledgers.batchCount.Load(); readCount >= watchedCount || batchCount == 0 {
-		t.Errorf("%d waits made %d single reads and %d batches", watchedCount, readCount, batchCount)
-	}
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Second)
+		defer cancel()
+		var group errgroup.Group
+		for sequence := range uint64(watchedCount) {
+			group.Go(func() error {
+				id := ir.MessageID{Stream: ir.Stream{Source: 1, Destination: 2, Application: "inbox"}, Sequence: sequence + 1}
+				text := sdk.FormatMessageID(id)
+				digest, isExecuted := getSavedDigest(text), getSavedDigest(text) == watchedDigest
+				if sequence%3 > 0 {
+					digest = ir.Hash{}
+				}
+				status, err := sdk.WaitForOutcomeByDigest(ctx, id, digest, nil)
+				if err == nil && ((status.State == client.StateExecuted) != isExecuted || status.ID != text) {
+					err = fmt.Errorf("the status of %v is %+v", id, status)
+				}
+				return err
+			})
+		}
+		testnet.WaitUntil(t, "every wait is registered", func() bool { return sdk.CountWaiters() == watchedCount })
+		ledgers.isDecided.Store(true)
+		close(ledgers.decided)
+		mustSucceed(t, group.Wait())
+		if readCount, batchCount := ledgers.readCount.Load(), ledgers.batchCount.Load(); readCount >= watchedCount || batchCount == 0 {
+			t.Errorf("%d waits made %d single reads and %d batches", watchedCount, readCount, batchCount)
+		}
+	})
 }

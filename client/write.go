@@ -255,7 +255,7 @@ func (c *Client) SubmitTransaction(ctx context.Context, ledgerName string, encod
 		}
 		mayBeFinal, err = mayBeFinal || unrefused, failure.cause
 		if failure.isRetryable() {
-			if last == nil || ctx.Err() == nil { // A try that ctx has ended says nothing about the ledger.
+			if last == nil || ctx.Err() == nil && !failure.hidesCause(last) { // A try that ctx has ended says nothing about the ledger.
 				last = failure
 			}
 			if failure.isRateLimitWait() {

@@ -15,7 +15,7 @@ const (
 	// MaxCoverLength bounds the steps from a hop's checkpoint to the one that its evidence signs.
 	MaxCoverLength = 64
 	// MaxForwardedCoverLength bounds the steps of a cover path that a forwarder adds. Each saves it signature checks,
-	// and adds 32 bytes to the hop (journal/forwarded-covers.md).
+	// and adds 32 bytes to the hop (journal/decisions/forwarded-covers.md).
 	MaxForwardedCoverLength = 3
 
 	maxAncestrySize = 2 + sha256.Size*(1+MaxGap)

@@ -7,7 +7,7 @@ import (
 )
 
 // maxSentGap bounds the gaps that a Chain bridges. Twice as much adds 20 to 40% to the ancestry's bytes, and saves
-// 4% of the signature checks (journal/hash-linked-checkpoints.md).
+// 4% of the signature checks (journal/decisions/hash-linked-checkpoints.md).
 const maxSentGap = 15
 
 // Chain links a ledger's checkpoints that have batches. It also works out which skipped checkpoints a receiver or

@@ -9,7 +9,7 @@ import (
 )
 
 // maxAddedDepth is how much deeper than in a balanced tree a linked checkpoint may put a subtree. It bounds what a
-// proof over a rare path pays for the shorter proofs of the others (journal/forwarded-covers.md).
+// proof over a rare path pays for the shorter proofs of the others (journal/decisions/forwarded-covers.md).
 const maxAddedDepth = 2
 
 // countLaterBatches returns the number of batches into which the next ledgers will divide packets, which are sorted.

@@ -51,8 +51,13 @@ func (r *LoadReport) GetLinkLoad(link LinkID, sender, receiver LedgerID) Load {
 // HasCommonDelay reports whether so many of ledgerCount ledgers are late that they share the cause, such as a disk. Every
 // ledger then adds to it, including those that are not late at the moment.
 func (r *LoadReport) HasCommonDelay(ledgerCount int) bool {
+	return len(r.LateLedgers) >= GetCommonLateCount(ledgerCount)
+}
+
+// GetCommonLateCount returns how many of ledgerCount ledgers must be late for a common delay.
+func GetCommonLateCount(ledgerCount int) int {
 	const minLateCount, ledgersPerLateLedger = 4, 8
-	return len(r.LateLedgers) >= max(minLateCount, ledgerCount/ledgersPerLateLedger)
+	return max(minLateCount, ledgerCount/ledgersPerLateLedger)
 }
 
 // IsEqual reports whether r and other have the same lists.

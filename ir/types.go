@@ -1,7 +1,7 @@
 // Package ir is Hopgate's intermediate representation: messages, attempts, checkpoints, receipts,
 // outcomes and transactions, with their canonical encodings and hashes.
 //
-// It does no I/O, reads no clock and needs no registry. docs/specification.md is its reference.
+// It does no I/O, reads no clock and needs no registry. docs/reference/specification.md is its reference.
 package ir
 
 import (

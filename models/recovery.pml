@@ -1,6 +1,6 @@
 /*
  * Raft with replicas that restart on old disks, under the recovery rule of
- * internal/ledger/recovery.go and recovery_partial.go. Run it with models/check-recovery.sh.
+ * package internal/ledger/recovery. Run it with models/check-recovery.sh.
  *
  * Entries are numbered in the order of their creation, and a log is a bit set of entries. There are
  * no message queues: an entry or a vote request can reach any member at any later time, or never.
@@ -60,7 +60,7 @@
 
 /* With UNRECOGNIZED, only that many restarts on an old disk look like restarts on the original. The other old disks are
    known to be copies until they have caught up, and a poll that has met one needs all members.
-   With WITNESS_DISKS, a recovering member answers one witness query as in internal/ledger/witness_disk.go, once that many
+   With WITNESS_DISKS, a recovering member answers one witness query as in internal/ledger/recovery/disk_round.go, once that many
    original disks, its own included, have reported no log ahead of its own. It is checked that its log has every entry
    that was committed at the query. WITNESS_ONE_ROUND also counts a member that has restarted since the query. */
 

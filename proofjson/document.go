@@ -1,4 +1,4 @@
-// Package proofjson converts proofs to and from their JSON form, which docs/specification.md defines.
+// Package proofjson converts proofs to and from their JSON form, which docs/reference/specification.md defines.
 //
 // The JSON form holds every field of the binary form, and derived fields for readers: names, digests
 // and receipts. Parse recomputes the derived fields, so none of them can mislead a reader of a proof

@@ -64,7 +64,7 @@ type Ledger struct {
 	NoTransit bool `json:"no_transit,omitempty"`
 	// SpreadTolerance is the floor that the ledger's messages may add to spread load over more paths.
 	// That relieves the busiest hub but counts as overhead, so the default of 0 spreads only over equal
-	// floors. Raise it when one hub limits the rate (journal/path-spreading.md).
+	// floors. Raise it when one hub limits the rate (journal/decisions/path-spreading.md).
 	SpreadTolerance ir.Duration `json:"spread_tolerance_ms,omitempty"`
 	// RateLimit bounds the messages per second that the ledger saves; 0 is no limit.
 	RateLimit uint32 `json:"rate_limit,omitempty"`

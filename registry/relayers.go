@@ -1,7 +1,7 @@
 package registry
 
 // LinksPerRelayer is the number of a ledger's outbound links that one primary relayer serves. On one core, a relayer
-// is about half busy with them (journal/relayer-shards.md).
+// is about half busy with them (journal/decisions/relayer-shards.md).
 const LinksPerRelayer = 24
 
 // MaxRelayerShards bounds the primary relayers among which a ledger's links are divided.

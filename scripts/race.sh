@@ -6,11 +6,12 @@ cd "$(dirname "$0")/.."
 # No test sees the exit status of a network's processes, so every report goes to a file.
 report_directory=$(mktemp -d)
 trap 'rm -rf "$report_directory"' EXIT
-export GOFLAGS="$(go env GOFLAGS) -race" GORACE="log_path=$report_directory/race"
+# By default each instrumented command would sleep for 1 s before it exits.
+export GOFLAGS="$(go env GOFLAGS) -race" GORACE="log_path=$report_directory/race atexit_sleep_ms=0"
 
 status=0
-go test ./client/... ./signature ./internal/{api,archive,bench,explorer,keys,metrics,netdir,node,transport} \
-  ./internal/{audit,storage}/... ./internal/cli/{archivecmd,messagecmd} || status=$?
+go test -tags long ./client/... ./signature ./internal/{api,archive,bench,explorer,keys,metrics,netdir,node,transport} \
+  ./internal/{audit,storage}/... ./internal/cli/messagecmd ./test/e2e/{api,archive,commands,explorer,sdk} || status=$?
 for report in "$report_directory"/race.*; do
   [ ! -e "$report" ] || { cat "$report"; status=1; }
 done

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs scenarios of docs/scenarios.md on new networks on this machine. It exits 1 if a target is missed.
+# Runs scenarios of docs/internals/scenarios.md on new networks on this machine. It exits 1 if a target is missed.
 # Usage: [BINARIES=DIRECTORY] scripts/scenarios.sh [FLAG...] SCENARIO...; -help lists the flags and the scenarios.
 # BINARIES is a directory with the programs that this script builds otherwise.
 # The scenarios promises and reads run alone and take RATE, DURATION in seconds and SEED instead of flags.

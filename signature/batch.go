@@ -26,8 +26,8 @@ func decompressPoint(point *curve.EdwardsPoint, encoded [32]byte) (*curve.Edward
 //	[8]( sum z[i]*R[i] + sum (z[i]*k[i])*A[i] - (sum z[i]*s[i])*B ) = 0
 //
 // for random weights z. The library's batch verifier has one term per signature for its key A.
-// Here signatures of one key share a term, which saves about a fifth (journal/signatures.md). The
-// products are summed as integers, and each sum is reduced once (journal/hot-path.md).
+// Here signatures of one key share a term, which saves about a fifth (journal/decisions/signatures.md). The
+// products are summed as integers, and each sum is reduced once (journal/measurements/hot-path.md).
 func checkBatchEquation(checks []*pendingCheck) bool {
 	e := equations.Get().(*equation)
 	defer equations.Put(e)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/forge"
 	"github.com/fallowmere/hopgate/internal/forge/forgetest"
+	"github.com/fallowmere/hopgate/internal/longtest"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 	"github.com/fallowmere/hopgate/verifier"
@@ -97,6 +98,7 @@ func (l *linkedLine) checkAlone(packet *ir.Packet) ir.Code {
 
 // A group refuses no packet that is valid alone, and gives each the code that an offline verifier gives to its proof.
 func TestGroupAgreesWithAFullCheckAtEveryHop(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const packetCount = 12
 	random, rescuedHops := rand.New(rand.NewPCG(3, 4)), map[[2]int]bool{}
 	for round := range 120 {

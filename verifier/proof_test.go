@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/fallowmere/hopgate/internal/forge/forgetest"
+	"github.com/fallowmere/hopgate/internal/longtest"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol/standard"
 	"github.com/fallowmere/hopgate/registry"
@@ -77,6 +78,7 @@ func TestInvalidProofsNameTheRuleAndTheHop(t *testing.T) {
 }
 
 func TestEverySingleByteChangeFails(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	genesis := forgetest.New(t).Registry
 	names := []string{"executed_1_hops", "executed_2_hops", "executed_3_hops", "executed_4_hops", "expired_by_settlement", "cancelled", "status", "certified_at_later_revision", "status_after_revision"}
 	names = append(names, "after_handovers", "over_added_records", "status_with_digest", "status_by_source",

@@ -87,7 +87,7 @@ func verifyInput(trusted *registry.Registry, input []byte) error {
 	return err
 }
 
-// TestPublishedVectors reads only the files. internal/crosscheck runs it without one rule at a time,
+// TestPublishedVectors reads only the files. test/e2e/typescript runs it without one rule at a time,
 // and reads the result from its message.
 func TestPublishedVectors(t *testing.T) {
 	t.Run("current", func(t *testing.T) { checkPublishedVectors(t, "../testdata/vectors") })

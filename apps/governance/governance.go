@@ -34,7 +34,7 @@ const (
 	StateRejected = "rejected"
 )
 
-// Request is the JSON input of a call or a query. docs/applications.md lists each method's fields.
+// Request is the JSON input of a call or a query. docs/guide/applications.md lists each method's fields.
 type Request struct {
 	Method string `json:"method"`
 	// Home is the proposal's ledger; empty means this one.

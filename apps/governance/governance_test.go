@@ -9,6 +9,7 @@ import (
 
 	"github.com/fallowmere/hopgate/apps/governance"
 	"github.com/fallowmere/hopgate/apptest"
+	"github.com/fallowmere/hopgate/internal/longtest"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -191,6 +192,7 @@ func TestBadRequests(t *testing.T) {
 const referenceActionCount = 5
 
 func TestFanOutReachesAllReferenceLedgers(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	f := newFixture(t, apptest.Options{Preset: "fallowmere"}, "hub-a")
 	f.home.MustCall(governance.Name, newProposal(60, referenceActionCount, "5"))
 	for _, name := range f.ListLedgers() {
@@ -204,6 +206,7 @@ func TestFanOutReachesAllReferenceLedgers(t *testing.T) {
 }
 
 func TestFanOutResumesAfterRandomFaults(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for seed, homeName := range []string{"hub-a", "core-05"} {
 		t.Run(homeName, func(t *testing.T) {

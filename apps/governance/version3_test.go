@@ -8,6 +8,7 @@ import (
 	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/apps/governance"
 	"github.com/fallowmere/hopgate/apptest"
+	"github.com/fallowmere/hopgate/internal/longtest"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -50,6 +51,7 @@ links: [{between: [alpha, hub], protocol: light_client}]`}, "hub")
 }
 
 func TestVoteTakesATimeoutForASlowPath(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const day = 24 * time.Hour
 	f := newFixture(t, apptest.Options{Topology: `
 ledgers: [{name: hub, replicas: 4, finality_delay_ms: 100}, {name: alpha, replicas: 4, finality_delay_ms: 100}]

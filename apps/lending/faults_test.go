@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/apps/lending"
+	"github.com/fallowmere/hopgate/internal/longtest"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -77,6 +78,7 @@ func TestExpiredReleaseIsRepeated(t *testing.T) {
 }
 
 func TestRandomFaultsConserveTotals(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	stateCounts := map[string]int{}
 	for seed := range uint64(6) {

@@ -36,7 +36,7 @@ const releasedResultPrefix = "the collateral was released to "
 // disputedResult is that of a new payment's release if version 1, which stored no recipient, has released the collateral.
 const disputedResult = releasedResultPrefix + "the recipient of an earlier payment"
 
-// Request is the JSON input of a call or a query. docs/applications.md lists each method's fields.
+// Request is the JSON input of a call or a query. docs/guide/applications.md lists each method's fields.
 type Request struct {
 	Method     string `json:"method"`
 	Account    string `json:"account,omitempty"`

@@ -6,11 +6,13 @@ import (
 
 	"github.com/fallowmere/hopgate/apps/lending"
 	"github.com/fallowmere/hopgate/apptest"
+	"github.com/fallowmere/hopgate/internal/longtest"
 	"github.com/fallowmere/hopgate/ir"
 )
 
 // The challenge window of 25 hours exceeds the default timeout.
 func TestExpiredReleaseIsRepeatedOverASlowPath(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const day = 24 * time.Hour
 	f := fixture{apptest.New(t, apptest.Options{Clients: accounts, Topology: `
 ledgers: [{name: a, replicas: 4, finality_delay_ms: 100}, {name: b, replicas: 4, finality_delay_ms: 100}]

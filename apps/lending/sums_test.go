@@ -6,9 +6,11 @@ import (
 
 	"github.com/fallowmere/hopgate/apps/lending"
 	"github.com/fallowmere/hopgate/apptest"
+	"github.com/fallowmere/hopgate/internal/longtest"
 )
 
 func TestTotalsOfManyRecordsAreRightThroughoutAnUpgrade(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const accountCount, nameSize = 300, 60_000
 	network := apptest.New(t, apptest.Options{Versions: map[string]uint32{lending.Name: 1}}, lending.Application{})
 	ledger, query := network.GetLedger("alpha"), lending.Request{Method: "totals"}

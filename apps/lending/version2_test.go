@@ -8,6 +8,7 @@ import (
 	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/apps/lending"
 	"github.com/fallowmere/hopgate/apptest"
+	"github.com/fallowmere/hopgate/internal/longtest"
 )
 
 func TestKeysThatTheMethodWouldIgnoreAreRefused(t *testing.T) {
@@ -48,6 +49,7 @@ func (f fixture) openLoan(collateralLedger, lender string, timeout time.Duration
 }
 
 func TestLoanOverASlowPathCanBeClosed(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const day = 24 * time.Hour
 	f := fixture{apptest.New(t, apptest.Options{Clients: accounts, Topology: `
 ledgers: [{name: a, replicas: 4, finality_delay_ms: 100}, {name: b, replicas: 4, finality_delay_ms: 100}]

@@ -1,4 +1,4 @@
-// Command payments is the service of docs/services.md. It sends payments from the ledger alpha to the ledger beta,
+// Command payments is the service of docs/guide/services.md. It sends payments from the ledger alpha to the ledger beta,
 // records their outcomes, and credits them to accounts. Each of its processes may be killed at any time.
 package main
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/internal/longtest"
 	"github.com/fallowmere/hopgate/internal/testnet"
 )
 
@@ -60,6 +61,7 @@ func (p *process) hasExited() bool {
 }
 
 func TestServiceLosesAndRepeatsNoEffectWhenItsProcessesAreKilled(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const accountCount, paymentsPerRound, roundCount = 12, 12, 8
 	n := testnet.Start(t, testnet.Options{Topology: topology})
 	executable := testnet.BuildBinary(t, "github.com/fallowmere/hopgate/examples/payments")
@@ -176,7 +178,7 @@ func TestServiceLosesAndRepeatsNoEffectWhenItsProcessesAreKilled(t *testing.T) {
 }
 
 func TestGuideQuotesTheService(t *testing.T) {
-	guide, guideErr := os.ReadFile("../../docs/services.md")
+	guide, guideErr := os.ReadFile("../../docs/guide/services.md")
 	source, sourceErr := os.ReadFile("service.go")
 	blocks := regexp.MustCompile("(?s)```go\n(.*?)```").FindAllStringSubmatch(string(guide), -1)
 	if guideErr != nil || sourceErr != nil || len(blocks) == 0 {

@@ -1,5 +1,5 @@
 // Command shared-disk measures the latency of log appends while other replicas on the same disk commit their states or
-// replace small files. journal/commit-bursts.md has its results.
+// replace small files. journal/decisions/commit-bursts.md has its results.
 package main
 
 import (

@@ -6,6 +6,8 @@ type Load struct {
 	Cores float64 `json:"cores"`
 	// Utilization is the fraction of Cores that was not idle. It includes other processes and stolen time.
 	Utilization float64 `json:"utilization"`
+	// StolenFraction is the fraction of the machine's time in which a hypervisor withheld the CPU.
+	StolenFraction float64 `json:"stolen_fraction"`
 	// OwnCores is the CPU time of the process per second.
 	OwnCores float64 `json:"own_cores"`
 	// RunQueueRatio is the time that the process's threads waited for a CPU, divided by the time that they ran.

@@ -103,7 +103,7 @@ func (d *Delegation) handleTick() {
 	wasRequested := d.isRequested
 	if d.isRequested = d.delegator.Decide(&own, report, cost, now, env.Random()); d.isRequested != wasRequested {
 		env.Logger().Info("changing the delegation of a ledger's links to the standby", "ledger", d.Ledger,
-			"is_delegated", d.isRequested, "utilization", own.Utilization, "network_delay", own.NetworkDelay)
+			"is_delegated", d.isRequested, "utilization", own.Utilization, "stolen_fraction", own.StolenFraction, "network_delay", own.NetworkDelay)
 	}
 	if !d.isRequested {
 		d.setSwapped(false)

@@ -15,7 +15,7 @@ const (
 )
 
 // gatherer starts the collections of one key set together. The ledgers of one relayer share their ticks, so a signer
-// then wakes once per tick, and verifies the certificates in one batch (journal/wake-ups.md).
+// then wakes once per tick, and verifies the certificates in one batch (journal/decisions/wake-ups.md).
 type gatherer struct {
 	ledgers []gatheredLedger
 	starts  []func()

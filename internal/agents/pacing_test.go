@@ -7,6 +7,7 @@ import (
 	"github.com/fallowmere/hopgate/apps/inbox"
 	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/ledger/clientwire"
+	"github.com/fallowmere/hopgate/internal/longtest"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol/committee"
 	"github.com/fallowmere/hopgate/registry"
@@ -36,6 +37,7 @@ func (f *fixture) createBacklog(duration time.Duration) {
 }
 
 func TestLongBacklogDrainsAsFastAsTheReceiverApplies(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for _, f := range []*fixture{newFixture(t, committee.Name, 0), newSilentFixture(t, committee.Name, 0, 0)} {
 		f.createBacklog(2 * time.Minute)

@@ -285,3 +285,34 @@ func TestRelayerResumesItsWindowAfterALeaderChange(t *testing.T) {
 		t.Errorf("%d of %d messages have executed 2 s after the partition, expected all but 10", executedCount, f.savedCount)
 	}
 }
+
+// A new leader admits in the order of arrival, so one link's whole backlog would delay the oldest batches of the others.
+func TestRelayerSubmitsAShortWindowAfterAdmittedBatchesAreLost(t *testing.T) {
+	const maxBurstCount = 12
+	for offset := time.Duration(0); offset < 500*time.Millisecond; offset += 70 * time.Millisecond {
+		f := newFixture(t, lightclient.Name, 0)
+		f.World.Crash(f.profile.From.Relayers[1])
+		f.send(time.Second)
+		leader, members := f.GetLeader(destination), f.Registry.GetValidators(destination).Members
+		followers := slices.DeleteFunc(slices.Clone(members), func(name string) bool { return name == leader })
+		// In some rounds a poll confirms a batch that is admitted and never committed.
+		f.World.After(time.Second+offset, func() { f.World.Partition([]string{leader}, followers[:1], followers[1:2], followers[2:]) })
+		f.World.After(1400*time.Millisecond+offset, func() { f.World.PowerOff(leader) })
+		f.send(3 * time.Second)
+		f.World.Heal()
+		submittedCount, burstCount, hasAnswer := 0, 0, false
+		f.World.Filter = func(from, to string, frame []byte) bool {
+			switch kind := clientwire.Kind(frame[0]); {
+			case kind == clientwire.KindSubmit && hasAnswer && from == f.profile.From.Relayers[0] && slices.Contains(followers, to):
+				submittedCount++
+			case kind == clientwire.KindReply && to == f.profile.From.Relayers[0] && slices.Contains(followers, from) && burstCount == 0:
+				burstCount, hasAnswer = submittedCount, true
+			}
+			return true
+		}
+		f.waitForExecution(5 * time.Second)
+		if burstCount == 0 || burstCount > maxBurstCount {
+			t.Errorf("with an offset of %s the relayer submitted %d batches between two answers, expected 1 to %d", offset, burstCount, maxBurstCount)
+		}
+	}
+}

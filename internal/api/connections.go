@@ -123,7 +123,7 @@ type connection struct {
 // one connection at a time and for the clients in turn.
 //
 // Go has no priorities. Without this, thousands of requests are runnable at once, and Raft's
-// heartbeats wait behind them until an election starts (journal/api-budgets.md).
+// heartbeats wait behind them until an election starts (journal/decisions/api-budgets.md).
 func (c *connection) Read(buffer []byte) (int, error) {
 	count, err := c.PendingConnection.Read(buffer)
 	if owner := c.owner.Load(); count > 0 && !owner.unpacedRate.AllowN(time.Now(), count+socketReadOverhead) {

@@ -104,8 +104,12 @@ func (c converter) convertSourceStatus(status inspect.SourceStatus) *hopgatev1.S
 		closedBy = c.FormatMessageID(ir.MessageID{Stream: status.Header.ID.Stream, Sequence: status.ChannelClosedBy})
 	}
 	attempts := convertAll(status.Attempts, c.convertAttempt)
-	if status.IsWithheld {
-		attempts[0].ExpectedBy = nil
+	if status.IsWithheld { // A client would trace the height to a batch without the message.
+		attempts[0].Height, attempts[0].ExpectedBy, status.ExpectedBy = 0, nil, 0
+	}
+	var stoppedLink *hopgatev1.Link
+	if status.StoppedLink != 0 {
+		stoppedLink = c.convertLink(status.StoppedLink)
 	}
 	return &hopgatev1.SourceStatus{
 		Id:         id,
@@ -122,6 +126,7 @@ func (c converter) convertSourceStatus(status inspect.SourceStatus) *hopgatev1.S
 		NeedsResolution: status.NeedsResolution,
 		Deferred:        status.IsDeferred,
 		Withheld:        status.IsWithheld,
+		StoppedLink:     stoppedLink,
 		ChannelClosedBy: closedBy,
 		Caller:          status.Caller,
 	}

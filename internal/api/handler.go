@@ -2,7 +2,7 @@
 //
 // Handlers run on the HTTP server's goroutines. A scheduler passes their short callbacks to the
 // replica's actor, which never waits for a client. Pools bound the memory and the work in flight, with a
-// share for each client. docs/api.md describes the API.
+// share for each client. docs/reference/api.md describes the API.
 package api
 
 import (

@@ -61,7 +61,8 @@ type quota struct {
 	rate, unpacedRate         *rate.Limiter
 	requestCount, streamCount atomic.Int64
 	// reads and writes are separate, so a client's reads do not delay its messages.
-	reads, writes taskQueue
+	// A submit stream's heartbeats pass its writes. Its client would take a backlog for silence, and repeat all of them.
+	reads, writes, heartbeats taskQueue
 
 	requestBytes, responseBytes, answerBytes                     account
 	decoders, certifications, handlers, connections, socketReads account

@@ -28,6 +28,7 @@ type plaintextStream struct {
 	// getTLSState may be called once a Read has succeeded.
 	getTLSState func() *tls.ConnectionState
 	scanner     streamScanner
+	http2Writer windowUpdateWriter
 
 	mutex sync.Mutex
 	// unadmitted has a part of quota.unadmittedStreams for each stream that has not reached the handler.
@@ -40,7 +41,7 @@ type plaintextStreamKey struct{}
 func newPlaintextStream(socket *connection, config *tls.Config) *plaintextStream {
 	session := tls.Server(socket, config)
 	return &plaintextStream{
-		Conn: session, session: session, socket: socket,
+		Conn: session, session: session, socket: socket, http2Writer: windowUpdateWriter{destination: session},
 		getTLSState: sync.OnceValue(func() *tls.ConnectionState { return new(session.ConnectionState()) }),
 	}
 }
@@ -66,6 +67,14 @@ func (s *plaintextStream) Read(buffer []byte) (int, error) {
 		s.mutex.Unlock()
 	}
 	return count, err
+}
+
+// Write is called only after the Read that has decided the protocol.
+func (s *plaintextStream) Write(data []byte) (int, error) {
+	if s.scanner.isHTTP1 {
+		return s.session.Write(data)
+	}
+	return s.http2Writer.Write(data)
 }
 
 // CloseWrite lets an HTTP/1 client read the response to a request whose body was not read.
@@ -101,34 +110,46 @@ func addStreamState(next http.Handler) http.Handler {
 	})
 }
 
-// streamScanner follows the frame headers in the bytes from a client.
+// streamScanner follows the bytes from a client.
 type streamScanner struct {
 	prefaceSize int
 	isHTTP1     bool
-	// header is the received part of a frame header, and payloadSize what remains of the frame before it.
-	header      []byte
-	payloadSize int
+	frames      frameScanner
 }
 
 // countNewStreams returns how many HTTP/2 streams start in data, the connection's next bytes. Request trailers
 // count too: no procedure has them, and a malformed frame with a high stream ID could disguise new streams as such.
-func (s *streamScanner) countNewStreams(data []byte) (count int) {
-	for len(data) > 0 && !s.isHTTP1 {
-		size := 1
-		switch {
-		case s.prefaceSize < len(http2Preface):
-			s.isHTTP1 = data[0] != http2Preface[s.prefaceSize]
-			s.prefaceSize++
-		case s.payloadSize > 0:
-			size = min(s.payloadSize, len(data))
-			s.payloadSize -= size
-		default:
-			s.header = append(s.header, data[0])
+func (s *streamScanner) countNewStreams(data []byte) int {
+	for ; len(data) > 0 && !s.isHTTP1 && s.prefaceSize < len(http2Preface); data = data[1:] {
+		s.isHTTP1 = data[0] != http2Preface[s.prefaceSize]
+		s.prefaceSize++
+	}
+	if s.isHTTP1 {
+		return 0
+	}
+	return s.frames.countFrames(data, http2HeadersFrameType)
+}
+
+// frameScanner follows the HTTP/2 frame headers in one direction of a connection.
+type frameScanner struct {
+	// header is the scanned part of a frame header, and payloadSize what remains of the frame before it.
+	header      []byte
+	payloadSize int
+}
+
+func (s *frameScanner) isBetweenFrames() bool { return len(s.header) == 0 && s.payloadSize == 0 }
+
+// countFrames returns how many headers with frameType end in data, the direction's next bytes.
+func (s *frameScanner) countFrames(data []byte, frameType byte) (count int) {
+	for len(data) > 0 {
+		size := min(s.payloadSize, len(data))
+		if s.payloadSize -= size; size == 0 {
+			s.header, size = append(s.header, data[0]), 1
 		}
 		if data = data[size:]; len(s.header) < http2FrameHeaderSize {
 			continue
 		}
-		if s.header[3] == http2HeadersFrameType {
+		if s.header[3] == frameType {
 			count++
 		}
 		s.payloadSize, s.header = int(binary.BigEndian.Uint32(s.header)>>8), s.header[:0]

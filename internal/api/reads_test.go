@@ -194,9 +194,11 @@ func TestUnsentFirstAttemptHasNoExpectedTime(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, status.IsWithheld = range []bool{false, true} {
-		first := converter{f.network.Registry}.convertSourceStatus(status).Attempts[0]
-		if (first.ExpectedBy == nil) != status.IsWithheld {
-			t.Errorf("with IsWithheld %t, expected_by is %v", status.IsWithheld, first.ExpectedBy)
+		converted := converter{f.network.Registry}.convertSourceStatus(status)
+		first := converted.Attempts[0]
+		if (first.ExpectedBy == nil) != status.IsWithheld || (converted.ExpectedBy == nil) != status.IsWithheld ||
+			(first.Height == 0) != status.IsWithheld {
+			t.Errorf("with IsWithheld %t, the status is %v; expected a height and expected_by only without it", status.IsWithheld, converted)
 		}
 	}
 }

@@ -262,7 +262,7 @@ func (s *server) serveSubmitStream(ctx context.Context, stream *submitStream, qu
 // sendLeaderHeartbeat flushes queue and sends a heartbeat. It fails unless the replica leads.
 func (s *server) sendLeaderHeartbeat(ctx context.Context, stream *submitStream, queue *answerQueue) error {
 	c := getCaller(ctx)
-	answer, err := awaitTask(ctx, s, &c.writes, func(finish func(submission, *ir.Error)) {
+	answer, err := awaitTask(ctx, s, &c.heartbeats, func(finish func(submission, *ir.Error)) {
 		current, err := s.checkLeader(c)
 		status := s.Replica.GetStatus()
 		answer := submission{registry: current, leader: status.LeaderName, time: status.MinBlockTime}

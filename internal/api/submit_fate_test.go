@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -220,4 +221,36 @@ type endingBody struct{ *idleBody }
 func (b endingBody) Read(buffer []byte) (int, error) {
 	_, _ = b.idleBody.Read(buffer)
 	return 0, io.EOF
+}
+
+func TestHeartbeatPassesTheQueuedWritesOfItsClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const writeCount = 100
+		idle := &idleBody{closed: make(chan struct{})}
+		defer idle.Close()
+		replica := newAdmittingReplica(t)
+		replica.isDeposed.Store(true) // The stream ends at its first heartbeat.
+		s := newServer(Config{Ledger: 1, Replica: replica, Post: runCallback})
+		ctx := addCaller(t.Context(), s, keys.Identity{Kind: keys.KindProcess}, idle)
+		var finishedCount atomic.Int64
+		var writes sync.WaitGroup
+		defer writes.Wait()
+		for range writeCount {
+			writes.Add(1)
+			s.scheduler.enqueue(&getCaller(ctx).writes, func() {
+				time.Sleep(10 * time.Millisecond)
+				finishedCount.Add(1)
+				writes.Done()
+			})
+		}
+		request := httptest.NewRequestWithContext(ctx, http.MethodPost, hopgatev1connect.LedgerServiceSubmitStreamProcedure, idle)
+		request.ProtoMajor = 2
+		request.Header.Set("Content-Type", "application/connect+json")
+		_, handler := hopgatev1connect.NewLedgerServiceHandler(s)
+		response := httptest.NewRecorder()
+		handler.ServeHTTP(response, request)
+		if body, count := response.Body.String(), finishedCount.Load(); count > 2 || !strings.Contains(body, string(ir.CodeNotLeader)) {
+			t.Errorf("the stream answered %q after %d writes, expected not_leader after at most 2", body, count)
+		}
+	})
 }

@@ -1,5 +1,5 @@
 // Package archive copies the ledgers' final history to files, and builds proofs from those files
-// alone. docs/archive.md describes the format.
+// alone. docs/operate/archive.md describes the format.
 package archive
 
 import (

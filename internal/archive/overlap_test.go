@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/internal/longtest"
 	"github.com/fallowmere/hopgate/internal/testnet"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -14,6 +15,7 @@ func TestMain(m *testing.M) { testnet.Main(m) }
 
 // Record 2 was in the stream's buffer when the ledger lost it and record 1. A stream would wait for a new record 1.
 func TestRollbackCheckDoesNotWaitForARecordThatTheLedgerLacks(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	network := testnet.Start(t, testnet.Options{Topology: `
 ledgers: [{name: A, replicas: 4, finality_delay_ms: 20}, {name: B, replicas: 4, finality_delay_ms: 20}]
 links: [{between: [A, B], protocol: light_client}]`})

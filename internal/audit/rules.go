@@ -18,7 +18,7 @@ type Rule struct {
 	Name    string  `json:"rule"`
 }
 
-// Rules. docs/benchmarking.md describes them.
+// Rules. docs/operate/benchmarking.md describes them.
 var (
 	RuleDecidedTwice     = Rule{Promise: AtMostOnce, Name: "decided_twice"}
 	RuleDuplicateForward = Rule{Promise: AtMostOnce, Name: "duplicate_forward"}

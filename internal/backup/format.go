@@ -1,5 +1,5 @@
 // Package backup saves the state of a serving ledger in a file, verifies such a file, and makes disks from it.
-// docs/storage.md has the format, and journal/online-backup.md the design.
+// docs/internals/storage.md has the format, and journal/decisions/online-backup.md the design.
 package backup
 
 import (

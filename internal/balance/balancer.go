@@ -37,7 +37,7 @@ func (p *persistence) addObservation(holds bool, threshold, now time.Duration) b
 type Balancer struct {
 	// anyCause includes the time of the others. Each cause needs its own wait: with a shared one, all roles of a busy
 	// machine would be due at the moment at which it saturates.
-	anyCause, saturatedCause, slowCause persistence
+	anyCause, saturatedCause, stolenCause, slowCause persistence
 	// spreadFraction is drawn once for each period in which a cause lasts.
 	spreadFraction float64
 	// movesExpireAt advances by moveInterval with each move.
@@ -46,7 +46,7 @@ type Balancer struct {
 
 func (b *Balancer) restartWaits(now time.Duration) {
 	restarted := persistence{observedAt: now}
-	b.anyCause, b.saturatedCause, b.slowCause = restarted, restarted, restarted
+	b.anyCause, b.saturatedCause, b.stolenCause, b.slowCause = restarted, restarted, restarted, restarted
 }
 
 // RecordMove counts a move of the role, whoever made it, against the limit of their rate.
@@ -67,6 +67,7 @@ func (b *Balancer) Decide(holder *Report, candidates []Candidate, now time.Durat
 	}
 	isDue := b.anyCause.addObservation(cause != CauseNone, getThreshold(busySpread), now)
 	isDue = b.saturatedCause.addObservation(cause == CauseSaturated, getThreshold(saturatedSpread), now) || isDue
+	isDue = b.stolenCause.addObservation(cause == CauseStolen, getThreshold(slowSpread), now) || isDue
 	isSlow := b.slowCause.addObservation(cause == CauseSlow, getThreshold(slowSpread), now)
 	// A busy holder leaves one of the free moves, so that the role can still leave a slow machine.
 	freeCount := (now + freeMoveCount*moveInterval - b.movesExpireAt) / moveInterval

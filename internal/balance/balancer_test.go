@@ -186,8 +186,104 @@ func TestHolderThatFillsItsOwnMachineMovesOnlyToALargerOne(t *testing.T) {
 	}
 }
 
+// The loads were measured on one-core machines with tunnels. Each of these moves saturated its target.
+func TestHubLeaderStaysUnlessItsTargetHasRoomForItsFrames(t *testing.T) {
+	for name, test := range map[string]struct {
+		load                actor.Load
+		localDelay          time.Duration
+		followerUtilization float64
+	}{
+		"busy":      {actor.Load{Cores: 1, Utilization: 0.83, OwnCores: 0.38, RunQueueRatio: 1.45}, 38 * time.Millisecond, 0.23},
+		"saturated": {actor.Load{Cores: 1, Utilization: 0.99, OwnCores: 0.38, RunQueueRatio: 2.1}, 236 * time.Millisecond, 0.4},
+	} {
+		holder := Report{Load: test.load, MeanUtilization: test.load.Utilization, LocalDelay: test.localDelay}
+		getCause := func(coreCount float64) Cause {
+			load := actor.Load{Cores: coreCount, Utilization: test.followerUtilization / coreCount, OwnCores: 0.12, RunQueueRatio: 0.5}
+			candidate := Candidate{Report: Report{Load: load}, Cost: EstimateCost(holder.OwnCores - load.OwnCores)}
+			_, cause := ChooseTarget(&holder, []Candidate{candidate}, rand.New(rand.NewPCG(1, 0)))
+			return cause
+		}
+		if cause := getCause(1); cause != CauseNone {
+			t.Errorf("the %s leader moves to one core with the cause %q, expected no move", name, cause)
+		}
+		if getCause(2) == CauseNone {
+			t.Errorf("the %s leader does not move to two cores", name)
+		}
+		if holder.LocalDelay = maxDelay; getCause(1) != CauseSlow {
+			t.Errorf("the %s leader with a local delay of %s has the cause %q, expected %q", name, maxDelay, getCause(1), CauseSlow)
+		}
+	}
+}
+
+// newStolenReport returns the report of a machine of two cores that has had load for long.
+func newStolenReport(utilization, stolenFraction float64) Report {
+	load := actor.Load{Cores: 2, Utilization: utilization, StolenFraction: stolenFraction, RunQueueRatio: 1}
+	return new(Sampler).AddSample(load, 0, 0, 0)
+}
+
+func TestStolenTimeDecidesBeforeUtilization(t *testing.T) {
+	slowDisk, paused := newStolenReport(0.5, 0), newStolenReport(0.3, 0.4)
+	slowDisk.LocalDelay, paused.StolenFraction = time.Second, 0
+	for name, test := range map[string]struct {
+		holder, candidate Report
+		expected          Cause
+	}{
+		"to a busier machine":           {newStolenReport(0.45, 0.3), newStolenReport(0.7, 0.02), CauseStolen},
+		"not back to the idler one":     {newStolenReport(0.8, 0.02), newStolenReport(0.35, 0.3), CauseNone},
+		"not by the current value only": {newStolenReport(0.45, 0.3), paused, CauseNone},
+		"not for little stolen time":    {newStolenReport(0.45, 0.2), newStolenReport(0.4, 0), CauseNone},
+		"not if all have stolen time":   {newStolenReport(0.7, 0.4), newStolenReport(0.65, 0.25), CauseNone},
+		"not to a machine that is full": {newStolenReport(0.7, 0.4), newStolenReport(0.88, 0), CauseNone},
+		"not to a slow disk":            {newStolenReport(0.7, 0.4), slowDisk, CauseNone},
+		"from a slow disk":              {slowDisk, newStolenReport(0.7, 0.4), CauseSlow},
+	} {
+		if _, cause := ChooseTarget(&test.holder, []Candidate{{Report: test.candidate, Cost: 0.1}}, rand.New(rand.NewPCG(1, 0))); cause != test.expected {
+			t.Errorf("%s: the cause is %q, expected %q", name, cause, test.expected)
+		}
+	}
+}
+
+func TestStandbyHoldsARoleWhileThePrimaryHasStolenTime(t *testing.T) {
+	var delegator Delegator
+	var sampler Sampler
+	random, standby := rand.New(rand.NewPCG(1, 0)), newStolenReport(0.6, 0.01)
+	const stolenUntil = 2 * time.Minute
+	for now := time.Second; now < stolenUntil+time.Minute; now += time.Second {
+		load := actor.Load{Cores: 2, Utilization: 0.4}
+		if now < stolenUntil && now%(10*time.Second) < 8*time.Second {
+			load.Utilization, load.StolenFraction = 0.7, 0.4
+		}
+		primary := sampler.AddSample(load, 0, 0, now)
+		isDelegated := delegator.Decide(&primary, &standby, 0.1, now, random)
+		if !isDelegated && now > minPersistence+slowSpread && now < stolenUntil || isDelegated && now > stolenUntil+returnPersistence+2*meanPeriod {
+			t.Fatalf("the delegation is %t at %s, with stolen time until %s", isDelegated, now, stolenUntil)
+		}
+	}
+}
+
+// The first load is that of a hub with 65 links, whose successor on an idle machine then fell 17 s behind.
+func TestLeaderThatSaturatesItsOwnHostLeavesOnlyForAnotherCause(t *testing.T) {
+	saturated := actor.Load{Cores: 1, Utilization: 1, StolenFraction: 0.28, OwnCores: 0.32, RunQueueRatio: 2}
+	stolen, crowded := saturated, saturated
+	stolen.StolenFraction, stolen.OwnCores, crowded.OwnCores = 0.5, 0.22, 0.2
+	for name, test := range map[string]struct {
+		load                 actor.Load
+		hasOwnHost, expected bool
+	}{
+		"its own load": {saturated, true, false}, "a shared host": {saturated, false, true},
+		"another tenant's stolen time": {stolen, true, true}, "other programs": {crowded, true, true},
+	} {
+		holder := Report{Load: test.load, MeanUtilization: 1, LocalDelay: 450 * time.Millisecond, HasOwnHost: test.hasOwnHost}
+		follower := Report{Load: actor.Load{Cores: 1, Utilization: 0.2, OwnCores: 0.11, RunQueueRatio: 0.4}}
+		candidate := Candidate{Report: follower, Cost: EstimateCost(holder.OwnCores - follower.OwnCores)}
+		if _, cause := ChooseTarget(&holder, []Candidate{candidate}, rand.New(rand.NewPCG(1, 0))); (cause != CauseNone) != test.expected {
+			t.Errorf("with %s the cause is %q, expected a move: %t", name, cause, test.expected)
+		}
+	}
+}
+
 func TestReportRoundTrip(t *testing.T) {
-	load := actor.Load{Cores: 1.5, Utilization: 0.25, OwnCores: 0.125, RunQueueRatio: 7, LoopBusyFraction: 0.5}
+	load := actor.Load{Cores: 1.5, Utilization: 0.25, StolenFraction: 0.375, OwnCores: 0.125, RunQueueRatio: 7, LoopBusyFraction: 0.5}
 	for _, expected := range []Report{{}, new(Sampler).AddSample(load, time.Hour, time.Second/2, time.Hour)} {
 		reader := wire.NewReader(expected.Append(nil))
 		if actual := ReadReport(reader); actual != expected || reader.Finish() != nil {

@@ -6,7 +6,7 @@ import "time"
 const returnPersistence = 30 * time.Second
 
 // Delegator decides whether a standby holds the role of a primary. Unlike a Balancer's, that role has a preferred
-// process: it leaves only a slow or saturated primary, and returns. The zero value is valid.
+// process: it does not leave a primary that is only busy, and returns. The zero value is valid.
 type Delegator struct {
 	balancer    Balancer
 	recovery    persistence
@@ -21,14 +21,14 @@ func (d *Delegator) Decide(primary, standby *Report, cost float64, now time.Dura
 		d.isDelegated = false
 	case !d.isDelegated:
 		_, cause := d.balancer.Decide(primary, []Candidate{{Report: *standby, Cost: cost}}, now, random)
-		if d.isDelegated = cause == CauseSlow || cause == CauseSaturated; d.isDelegated {
+		if d.isDelegated = cause != CauseNone && cause != CauseBusy; d.isDelegated {
 			d.balancer.RecordMove(now)
 			d.recovery = persistence{observedAt: now}
 		}
 	default:
 		candidate := Candidate{Report: *primary, Cost: cost}
 		_, cause := d.balancer.Decide(standby, []Candidate{candidate}, now, random)
-		isFit := !primary.mayBeSlowerThan(standby) &&
+		isFit := !primary.mayBeSlowerThan(standby) && !primary.mayHaveMoreStolenTimeThan(standby) &&
 			(primary.Cores == 0 || candidate.getExpectedPressure() < saturatedPressure-pressureMargin)
 		d.isDelegated = cause == CauseNone && !d.recovery.addObservation(isFit, returnPersistence, now)
 	}

@@ -10,6 +10,10 @@ const (
 	NetworkTolerance = 25 * time.Millisecond
 	// localTolerance is larger, because a log write runs inside the finality delay, and its duration is noisy.
 	localTolerance = 100 * time.Millisecond
+	// stolenTolerance is the stolen fraction of a machine's time that moves no role. A hypervisor withholds the CPU for
+	// tens of milliseconds at a time, so more delays a role whatever the utilization. Below it, a handover costs more than
+	// it gains (journal/measurements/faults-on-small-machines.md). A target is avoided from stolenMargin.
+	stolenTolerance, stolenMargin = 0.25, 0.12
 	// A machine is busy from busyPressure, if the holder waits for it: its threads from busyRunQueueRatio, or its
 	// events from busyLoopFraction.
 	busyPressure, busyRunQueueRatio, busyLoopFraction = 0.5, 0.25, 0.5
@@ -19,6 +23,14 @@ const (
 	// A holder that has more than maxOwnFraction of its machine's CPU use would fill an equal machine too, because the
 	// rest is mostly the kernel's and a tunnel's work for it.
 	maxOwnFraction = 0.6
+	// For the only process of a host, maxSoleOwnFraction of the time that is not stolen suffices. A saturated machine's
+	// own frames cost it up to maxOwnStolenFraction.
+	maxSoleOwnFraction, maxOwnStolenFraction = 0.35, 0.35
+	// A role costs its machine up to overheadFactor times its process's CPU time. The rest is interrupts, a tunnel and a
+	// hypervisor's work for its frames (journal/measurements/one-core-machines.md).
+	overheadFactor = 2.5
+	// saturationDelay is the local delay that a saturated CPU explains.
+	saturationDelay = 800 * time.Millisecond
 	// minWeight is the weight of a target that the role would fill, if that is still better.
 	minWeight = 0.01
 )
@@ -31,6 +43,7 @@ const (
 	CauseNone      Cause = ""
 	CauseBusy      Cause = "busy CPU"
 	CauseSaturated Cause = "saturated CPU"
+	CauseStolen    Cause = "stolen CPU time"
 	CauseSlow      Cause = "slow disk, network or process"
 )
 
@@ -42,6 +55,10 @@ type Candidate struct {
 	// Cost is the number of cores that the role would add to its machine.
 	Cost float64
 }
+
+// EstimateCost returns the Candidate.Cost of a role that adds processCores to the CPU use of its process. It errs high,
+// because a machine that a move saturates cannot clear the backlog of that move.
+func EstimateCost(processCores float64) float64 { return overheadFactor * max(processCores, 0) }
 
 // getExpectedPressure returns the pressure of the candidate's machine with the role. An unknown one is full.
 func (c *Candidate) getExpectedPressure() float64 {
@@ -62,10 +79,30 @@ func (r *Report) mayBeSlowerThan(other *Report) bool {
 	return r.isOutpacedBy(other, r.getExpectedLocalDelay())
 }
 
-// hasShorterRunQueueThan reports whether this machine has idle CPU, while the saturated holder waits far longer for its own.
+func (r *Report) getExpectedStolenFraction() float64 {
+	return max(r.StolenFraction, r.MeanStolenFraction)
+}
+
+// hasLessStolenTimeThan reports whether this machine loses much less of its time than stolenFraction.
+func (r *Report) hasLessStolenTimeThan(stolenFraction float64) bool {
+	return stolenFraction > 2*r.getExpectedStolenFraction()+stolenTolerance
+}
+
+func (r *Report) mayHaveMoreStolenTimeThan(other *Report) bool {
+	return other.hasLessStolenTimeThan(r.getExpectedStolenFraction())
+}
+
+// hasShorterRunQueueThan reports whether this machine has idle CPU, while the saturated holder waits far longer for its own
+// because of other work.
 func (r *Report) hasShorterRunQueueThan(holder *Report) bool {
 	return r.Cores > 0 && r.getPressure(max(r.Utilization, r.MeanUtilization), 0) < saturatedPressure &&
-		holder.RunQueueRatio > 2*r.RunQueueRatio+1
+		holder.RunQueueRatio > 2*r.RunQueueRatio+1 && EstimateCost(holder.OwnCores) < (1-2*pressureMargin)*holder.Cores
+}
+
+// causesMachineLoad reports whether the load of the holder's machine would follow it to an equal one.
+func (r *Report) causesMachineLoad() bool {
+	return r.OwnCores > maxOwnFraction*r.Utilization*r.Cores ||
+		r.HasOwnHost && r.StolenFraction < maxOwnStolenFraction && r.OwnCores > maxSoleOwnFraction*(r.Utilization-r.StolenFraction)*r.Cores
 }
 
 // judgeCPU returns the cause that the holder's CPU gives for a move, and the highest pressure of a useful target.
@@ -86,20 +123,35 @@ func (r *Report) judgeCPU() (cause Cause, maxPressure float64) {
 // ChooseTarget returns the ID of a candidate to which holder's role should move, unless the cause is CauseNone.
 //
 // No cycle of moves exists while the load is constant. No move goes to a process that is slower than another, and each
-// move for CPU lowers the higher pressure of its two machines. The choice is random, weighted by the CPU that would
-// remain, because many holders see the same reports.
+// move for CPU goes to much less stolen time, or to about the same and lowers the higher pressure of its two machines.
+// The choice is random, weighted by the CPU that would remain, because many holders see the same reports.
 func ChooseTarget(holder *Report, candidates []Candidate, random Random) (id int, cause Cause) {
 	cpuCause, maxPressure := holder.judgeCPU()
 	totalWeight := 0.0
 	for index := range candidates {
-		candidate := &candidates[index]
-		reason, gain := cpuCause, maxPressure-candidate.getExpectedPressure()
-		if holder.OwnCores > maxOwnFraction*holder.Utilization*holder.Cores && candidate.Cores <= holder.Cores {
+		candidate, reason := candidates[index], cpuCause
+		if holder.causesMachineLoad() && candidate.Cores <= holder.Cores {
 			reason = CauseNone
+			if cpuCause == CauseSaturated {
+				candidate.Cost = candidate.Cores
+			}
 		}
-		if holder.isOutpacedBy(&candidate.Report, holder.LocalDelay) {
-			reason, gain = CauseSlow, max(1-candidate.getExpectedPressure(), minWeight)
-		} else if reason == CauseSaturated && candidate.hasShorterRunQueueThan(holder) {
+		gain := maxPressure - candidate.getExpectedPressure()
+		// The delays of a saturated holder would follow it to a machine that it saturates too.
+		localDelay := holder.LocalDelay
+		if cpuCause == CauseSaturated && candidate.getExpectedPressure() >= saturatedPressure {
+			localDelay -= saturationDelay
+		}
+		switch freeFraction := 1 - candidate.getExpectedPressure(); {
+		case holder.isOutpacedBy(&candidate.Report, localDelay):
+			if reason, gain = CauseSlow, max(freeFraction, minWeight); candidate.mayHaveMoreStolenTimeThan(holder) {
+				gain = minWeight
+			}
+		case candidate.hasLessStolenTimeThan(holder.StolenFraction) && freeFraction > 1-saturatedPressure:
+			reason, gain = CauseStolen, freeFraction
+		case candidate.getExpectedStolenFraction() > holder.StolenFraction+stolenMargin:
+			reason = CauseNone
+		case reason == CauseSaturated && candidate.hasShorterRunQueueThan(holder):
 			gain = max(gain, minWeight)
 		}
 		isFaster := func(other Candidate) bool { return candidate.mayBeSlowerThan(&other.Report) }

@@ -1,7 +1,7 @@
 // Package balance decides when a role, such as a ledger's leadership, moves to a process on another machine.
 //
 // The holder of a role decides alone, from the reports of the processes that could replace it. Reports are hints:
-// a wrong one costs time, never safety. journal/leader-balancing.md has the options and the measurements.
+// a wrong one costs time, never safety. journal/decisions/leader-balancing.md has the options and the measurements.
 package balance
 
 import (
@@ -26,14 +26,16 @@ const (
 // Report is what a process has measured of itself and of its machine.
 type Report struct {
 	actor.Load
+	// HasOwnHost is set if the network has no other process on the machine. It is not encoded.
+	HasOwnHost bool
 	// NetworkDelay is the round-trip time to the peers that the role needs.
 	NetworkDelay time.Duration
 	// LocalDelay is the time that the process's own disk and backlog add.
 	LocalDelay time.Duration
-	// MeanUtilization and MeanLocalDelay are moving averages. A move needs a cause in both the current and the mean
-	// values, because a throttled disk or a busy CPU has pauses.
-	MeanUtilization float64
-	MeanLocalDelay  time.Duration
+	// The means are moving averages. A target must be better in both the current and the mean values, because a
+	// throttled disk, a busy CPU and a hypervisor have pauses.
+	MeanUtilization, MeanStolenFraction float64
+	MeanLocalDelay                      time.Duration
 }
 
 // Sampler produces the reports of one process. The zero value is valid.
@@ -46,18 +48,22 @@ type Sampler struct {
 func (s *Sampler) AddSample(load actor.Load, networkDelay, localDelay, now time.Duration) Report {
 	r, interval := &s.report, now-s.sampledAt
 	if r.Cores == 0 {
-		r.MeanUtilization = load.Utilization
+		r.MeanUtilization, r.MeanStolenFraction = load.Utilization, load.StolenFraction
 	}
 	r.Load, r.NetworkDelay, r.LocalDelay = load, min(networkDelay, maxDelay), min(localDelay, maxDelay)
 	weight := -math.Expm1(-float64(interval) / float64(meanPeriod))
 	r.MeanUtilization += weight * (r.Utilization - r.MeanUtilization)
+	r.MeanStolenFraction += weight * (r.StolenFraction - r.MeanStolenFraction)
 	r.MeanLocalDelay += time.Duration(weight * float64(r.LocalDelay-r.MeanLocalDelay))
 	s.sampledAt = now
 	return *r
 }
 
-func (r *Report) listNumbers() [6]*float64 {
-	return [...]*float64{&r.Cores, &r.Utilization, &r.OwnCores, &r.RunQueueRatio, &r.LoopBusyFraction, &r.MeanUtilization}
+func (r *Report) listNumbers() [8]*float64 {
+	return [...]*float64{
+		&r.Cores, &r.Utilization, &r.OwnCores, &r.RunQueueRatio, &r.LoopBusyFraction, &r.MeanUtilization,
+		&r.StolenFraction, &r.MeanStolenFraction,
+	}
 }
 
 func (r *Report) listDelays() [3]*time.Duration {

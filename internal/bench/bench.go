@@ -1,5 +1,5 @@
 // Package bench generates open-loop load on a running network, audits it, and measures overhead,
-// CPU and the other figures that docs/benchmarking.md defines.
+// CPU and the other figures that docs/operate/benchmarking.md defines.
 package bench
 
 import (
@@ -77,7 +77,7 @@ func Run(ctx context.Context, options Options) (*Measurements, error) {
 		ClockTolerance: ir.Duration(options.ClockTolerance.Milliseconds()),
 	})
 	defer r.follower.Stop()
-	r.tracker = newTracker(r.follower.Auditor, options.Shard)
+	r.tracker = newTracker(r.follower.Auditor, options.Shard, options.ClockTolerance)
 	r.follower.OnBlock = r.tracker.recordBlock
 	inboxes, err := r.followLedgers(ctx, isNeeded)
 	if err != nil {

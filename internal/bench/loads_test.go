@@ -64,7 +64,7 @@ func TestMessageLogHasFatesFloorsAndTakenPaths(t *testing.T) {
 	routes := buildRoutes(t, topology.PresetDemo)
 	slow, _ := routes.findRoute("alpha", "beta", []string{"alpha", "bypass", "beta"})
 	fast, _ := routes.findRoute("alpha", "beta", nil)
-	tracked := newTracker(audit.New(audit.Config{Registry: routes.registry}), Shard{})
+	tracked := newTracker(audit.New(audit.Config{Registry: routes.registry}), Shard{}, 0)
 	tracked.start = testStart
 	answerSend := func(r *route, sender string, sequence uint64, err error) {
 		tracked.recordSent(tracked.getStream(r.getStream()))

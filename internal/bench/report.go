@@ -67,7 +67,7 @@ type TimelineRow struct {
 	Cause breakdown.Cause `json:"cause,omitzero"`
 }
 
-// Report is the result of a run. docs/benchmarking.md defines its figures.
+// Report is the result of a run. docs/operate/benchmarking.md defines its figures.
 type Report struct {
 	Counts
 	Violations        uint64 `json:"violations"`

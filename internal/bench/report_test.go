@@ -31,7 +31,7 @@ func TestOverheadFollowsTheDefinitions(t *testing.T) {
 	// The floors are 1,300 and 800 ms.
 	slow, _ := routes.findRoute("alpha", "beta", []string{"alpha", "bypass", "beta"})
 	fast, _ := routes.findRoute("alpha", "beta", nil)
-	tracked := newTracker(audit.New(audit.Config{Registry: routes.registry}), Shard{})
+	tracked := newTracker(audit.New(audit.Config{Registry: routes.registry}), Shard{}, 0)
 	tracked.start = testStart
 	answerSend := func(r *route, channel string, sequence uint64, err error) {
 		send := &audit.Send{ID: ir.MessageID{Stream: r.getStream()}, Channel: channel, Ordered: channel != "", Order: sequence}
@@ -70,6 +70,24 @@ func TestOverheadFollowsTheDefinitions(t *testing.T) {
 	}
 	if count := tracked.auditor.Finish(audit.ExpectNothing).ViolationsByRule[audit.RuleNegativeOverhead.Name]; count != 1 {
 		t.Errorf("%d negative overheads, expected 1", count)
+	}
+}
+
+func TestNegativeOverheadAllowsTheClockTolerance(t *testing.T) {
+	routes := buildRoutes(t, topology.PresetDemo)
+	r, _ := routes.findRoute("alpha", "beta", nil)
+	for earlyMs, expectedCount := range map[int]uint64{50: 0, 51: 1} {
+		tracked := newTracker(audit.New(audit.Config{Registry: routes.registry}), Shard{}, 50*time.Millisecond)
+		tracked.start = testStart
+		id := ir.MessageID{Stream: r.getStream(), Sequence: 1}
+		tracked.recordSent(tracked.getStream(id.Stream))
+		sent := inFlight{floorEnd: r.floor, routeIndex: r.index, floor: r.floor}
+		tracked.recordResult(&audit.Send{ID: ir.MessageID{Stream: id.Stream}}, sent, 1, nil, getTime(300))
+		decided := event.Event{Kind: event.Decided, ID: id, Verdict: ir.VerdictExecuted}
+		tracked.recordBlock(&event.Block{Events: []event.Event{decided}}, getTime(int(r.floor.Milliseconds())-earlyMs))
+		if count := tracked.auditor.Finish(audit.ExpectNothing).ViolationsByRule[audit.RuleNegativeOverhead.Name]; count != expectedCount {
+			t.Errorf("an execution %d ms before its floor gives %d negative overheads, expected %d", earlyMs, count, expectedCount)
+		}
 	}
 }
 

@@ -22,7 +22,7 @@ func getEquivalentRate(rate float64, payloadSize int) float64 {
 }
 
 // configureRuntime adapts the threads and the garbage collector to rate, unless GOMAXPROCS or GOGC does, until
-// restore is called (journal/stages.md).
+// restore is called (journal/decisions/stages.md).
 func configureRuntime(rate float64) (restore func()) {
 	previousCount := runtime.GOMAXPROCS(0)
 	if os.Getenv("GOMAXPROCS") == "" {

@@ -74,15 +74,17 @@ type streamTracker struct {
 
 // tracker matches sends with decisions. Except for recordSent, it is guarded by its auditor's mutex.
 type tracker struct {
-	start       time.Time
-	shard       Shard
-	auditor     *audit.Auditor
-	recorders   []history.Recorder
-	streams     map[ir.Stream]*streamTracker
-	samples     [][]sample
-	sampleCount int
-	pathNumbers map[ir.Path]uint32
-	journeys    *breakdown.Journeys
+	start time.Time
+	shard Shard
+	// clockTolerance is Options.ClockTolerance.
+	clockTolerance time.Duration
+	auditor        *audit.Auditor
+	recorders      []history.Recorder
+	streams        map[ir.Stream]*streamTracker
+	samples        [][]sample
+	sampleCount    int
+	pathNumbers    map[ir.Path]uint32
+	journeys       *breakdown.Journeys
 	// results holds the answers that are not recorded yet. It needs no mutex.
 	results chan sendResult
 	// sent is copied to counts by finishSamples.
@@ -91,14 +93,14 @@ type tracker struct {
 	evidence [ir.MaxHops]evidenceTotal
 }
 
-func newTracker(auditor *audit.Auditor, shard Shard) *tracker {
+func newTracker(auditor *audit.Auditor, shard Shard, clockTolerance time.Duration) *tracker {
 	isOwn := func(stream *ir.Stream) bool {
 		return shard.hasLedger(stream.Source) && stream.Application == inbox.Name
 	}
 	return &tracker{
 		auditor: auditor, recorders: []history.Recorder{auditor}, streams: map[ir.Stream]*streamTracker{},
 		results: make(chan sendResult, maxQueuedResults), journeys: breakdown.NewJourneys(isOwn),
-		pathNumbers: map[ir.Path]uint32{}, shard: shard,
+		pathNumbers: map[ir.Path]uint32{}, shard: shard, clockTolerance: clockTolerance,
 		counts: Counts{RefusedByCode: map[ir.Code]uint64{}, FailedByReason: map[string]uint64{}},
 	}
 }
@@ -257,7 +259,7 @@ func (t *tracker) recordOutcome(id ir.MessageID, message inFlight, decided decis
 		t.counts.Failed++
 		t.counts.FailedByReason[decided.verdict.String()]++
 	}
-	if decided.verdict.IsExecuted() && endedAt < message.floorEnd {
+	if decided.verdict.IsExecuted() && endedAt+t.clockTolerance < message.floorEnd {
 		t.auditor.RecordViolation(audit.RuleNegativeOverhead, id, fmt.Sprintf("it was seen executed %v before the end of its floor", message.floorEnd-endedAt))
 	}
 	if decided.verdict.IsExecuted() && decided.hopCount >= 1 && decided.hopCount <= ir.MaxHops {

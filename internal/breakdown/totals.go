@@ -99,11 +99,15 @@ func (s *Journeys) ComputeTotals(
 		})
 		var slowest bucket
 		for rank, e := range executions {
+			isSlowest, isCounted := float64(rank) < slowestShare*float64(len(executions)), isSelected(e.Index)
+			if !isSlowest && !isCounted {
+				continue
+			}
 			parts := a.attributeJourney(e.source, e.journey)
-			if float64(rank) < slowestShare*float64(len(executions)) {
+			if isSlowest {
 				slowest.addParts(parts, 1)
 			}
-			if isSelected(e.Index) {
+			if isCounted {
 				index := getBucketIndex(e.SeenAt - e.FloorEnd)
 				b := totals.Buckets[index]
 				b.addParts(parts, 1<<s.samplingShift)

@@ -4,7 +4,7 @@
 // hint states facts and no limit: each source compares the delay with what it has admitted itself. Many queues with one
 // hidden cause, such as a shared disk, therefore cut a source once, and not once each.
 //
-// Nothing here is replicated or stored. journal/refusal-at-the-source.md has the measurements behind the constants.
+// Nothing here is replicated or stored. journal/decisions/refusal-at-the-source.md has the measurements behind the constants.
 package congestion
 
 import (
@@ -30,12 +30,15 @@ const (
 	KindClaim
 	KindLink
 	KindRateLimit
+	// KindCPU is the work that waits for the saturated machines of a source. Only that source has its hints.
+	KindCPU
 )
 
 // String returns the name that the API and the metrics use.
 func (k Kind) String() string {
 	return [...]string{
 		KindCommit: "commit", KindApply: "apply", KindClaim: "claim", KindLink: "relay", KindRateLimit: "rate_limit",
+		KindCPU: "cpu",
 	}[k]
 }
 

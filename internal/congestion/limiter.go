@@ -17,8 +17,10 @@ const (
 	shareTime, shareDecayTime = 0.2, 4.0
 	// A source removes an excess in drainTime plus its reach, but keeps minFraction of the rate at which it is served.
 	drainTime, minFraction = 1.0, 0.4
-	// A short queue is assumed to serve at least minRatio of its arrivals, because its delay is noisy.
-	minRatio = 0.4
+	// A stall serves nothing for seconds, and says little about the capacity. That estimate therefore starts at
+	// initialFraction of the source's recent peak, and falls by a factor of e per capacityDecayArea: the integral over time
+	// of idleExcess plus the delay above the target. A queue that drains raises it to at most maxBurstRatio of its arrivals.
+	initialFraction, capacityDecayArea, idleExcess, maxBurstRatio = 0.9, 15.0, 1.0, 1.5
 	// No limit is below freeRate, divided by floorBase for each second of delay, or below minRate.
 	freeRate, floorBase, minRate = 1024.0, 8.0, 4.0
 	// Without a queue a limit grows, by probeRate per second after one response time of at most maxProbeReach, and ever faster.
@@ -40,7 +42,12 @@ const (
 	maxBurstInterval = 1500
 	// The target grows by jitterFactor times the mean zigzag of about jitterSampleCount samples, up to maxJitter.
 	jitterFactor, jitterSampleCount, maxJitter = 2, 6, 0.6
-	historyLength                              = 2 * ir.Minute
+	// A message costs most of its CPU about 10 s after its admission, so a probe would overshoot for that long. A limit of
+	// KindCPU stays below maxCPUProbeRatio times the mean rate of cpuMeanWindow, and ends only after cpuReleaseTimeout.
+	// That bound lets it double only in 45 s, so it lapses after cpuMeanWindow without a delay.
+	maxCPUProbeRatio                 = 1.25
+	cpuMeanWindow, cpuReleaseTimeout = 30 * ir.Second, 12 * ir.Second
+	historyLength                    = 2 * ir.Minute
 )
 
 // onset is the delay at which a limit starts, by how much it must have grown, and for how long the queue must have stood.
@@ -66,6 +73,8 @@ type limiter struct {
 	hint     Hint
 	hintedAt ir.Time
 	delays   series
+	// isCPU marks the limiter of KindCPU.
+	isCPU bool
 	// isListed is set only inside Table.SetHints.
 	isListed bool
 	// baseline is the part of the delay that a limit has failed to remove.
@@ -79,6 +88,9 @@ type limiter struct {
 	share float64
 
 	admitted admittedHistory
+	// capacity is the highest rate at which the queue has served the source, less a decay while it is late, as of adjustedAt.
+	capacity   float64
+	adjustedAt ir.Time
 	// reach is the mean time from an admission to the queue.
 	reach float64
 
@@ -93,7 +105,7 @@ type limiter struct {
 }
 
 // addHint takes a new measurement. One with a Delay of 0 stands for the absence of a hint.
-func (l *limiter) addHint(hint Hint, start onset, now ir.Time) {
+func (l *limiter) addHint(hint Hint, start onset, source *sourceHistory, now ir.Time) {
 	delay, previous := toSeconds(hint.Delay), l.hint
 	if l.hint = hint; hint.Delay == 0 {
 		l.hint.Arrivals, delay = previous.Arrivals, toSeconds(MinDelay)/2
@@ -119,6 +131,7 @@ func (l *limiter) addHint(hint Hint, start onset, now ir.Time) {
 	if l.rate > 0 { // A single late sample is no reason for a cut.
 		l.adjustRate(min(delay, l.delays[max(len(l.delays)-2, 0)].value), now)
 	} else if (isOverloaded || l.isGrowing(start)) && l.admitted.getRate(now, rateWindow, now) > l.share {
+		l.capacity, l.adjustedAt = initialFraction*source.scaleToPeak(&l.admitted, now), now
 		l.adjustRate(delay, now)
 	}
 }
@@ -169,7 +182,10 @@ func (l *limiter) adjustRate(delay float64, now ir.Time) {
 	for _, p := range l.delays.getSince(min(now.Add(-rateWindow), l.delays[max(len(l.delays)-2, 0)].time)) {
 		served = append(served, point{p.time, -l.admitted.getCostSince(getPosition(p), pastRate)})
 	}
-	servedRate := max(served.computeSlope(), pastRate*minRatio/max(delay/(2*lateDelay), 1))
+	decay := (max(delay-l.getTarget(), 0) + idleExcess) * toSeconds(now.Sub(l.adjustedAt)) / capacityDecayArea
+	measuredRate := served.computeSlope()
+	l.capacity, l.adjustedAt = max(l.capacity*math.Exp(-decay), min(measuredRate, maxBurstRatio*pastRate)), now
+	servedRate := max(l.capacity, measuredRate)
 	window := servedRate*(l.reach+l.getTarget()) + shareTime*float64(l.hint.Share)
 	// A higher rate cannot fill a gap in what is on its way already. It would only form the next queue.
 	inFlight := max(l.admitted.getCostSince(position, pastRate), servedRate*l.reach)
@@ -199,18 +215,25 @@ func (l *limiter) recordRefusal(now ir.Time) {
 func (l *limiter) advance(now ir.Time) (isNeeded bool) {
 	l.admitted.addCost(0, now)
 	l.admitted.totals = l.admitted.totals.getSince(now.Add(-historyLength))
+	timeout := releaseTimeout
+	if l.isCPU {
+		timeout = cpuReleaseTimeout
+	}
 	switch quietDuration := now.Sub(l.lateAt); {
 	case l.isFixed:
 		l.debts.repay(l.rate, now)
 		return len(l.debts.byClient) > 0 || now.Sub(l.refusedAt) < releaseTimeout
 	case l.rate == 0:
-	case min(quietDuration, now.Sub(l.refusedAt)) > releaseTimeout,
+	case min(quietDuration, now.Sub(l.refusedAt)) > timeout,
 		l.hint.IsBlocked && now.Sub(l.hintedAt) <= quietTimeout && l.hint.Delay > blockedTimeout &&
 			now.Sub(l.delays.getLast().time) > blockedTimeout:
 		l.rate, l.debts = 0, debts{}
 	case quietDuration > quietTimeout:
 		responseCount := toSeconds(quietDuration) / (drainTime + min(l.reach, maxProbeReach))
 		l.rate = min(max(l.rate, getFloor(lateDelay))*math.Exp(probeRate*responseCount*toSeconds(now.Sub(l.advancedAt))), maxRate)
+	}
+	if l.isCPU && now.Sub(l.lateAt) < cpuMeanWindow {
+		l.rate = min(l.rate, max(maxCPUProbeRatio*l.admitted.getRate(now, cpuMeanWindow, now), l.share))
 	}
 	l.advancedAt = now
 	return l.rate > 0 || now.Sub(l.hintedAt) < releaseTimeout

@@ -14,6 +14,8 @@ const (
 	modelStart ir.Time     = 1_000_000
 	// hintLatency is the time in which a hint is flooded.
 	hintLatency ir.Duration = 150
+
+	stallDelay, stallSlope = 3.0, 0.8
 )
 
 // referenceSources has the weight and the finality delay of each source of the reference network, in 1/1000 and in 100 ms.
@@ -25,7 +27,29 @@ var referenceSources = [][2]int{
 	{7, 20}, {7, 15}, {7, 60}, {6, 8}, {6, 10}, {6, 20}, {6, 120}, {5, 5}, {5, 15}, {5, 120}, {2, 120},
 }
 
-// modelClient is an open-loop sender. A refused transaction is dropped.
+// modelProducer holds refused cost and sends it at the rate of the last refusal, as a producer of the Go SDK does.
+type modelProducer struct {
+	backlog, maxBacklog, rate float64
+	resumeAt                  ir.Time
+}
+
+// takeBatch adds cost to the backlog, and removes the cost of the next transaction.
+func (p *modelProducer) takeBatch(cost float64, now ir.Time) float64 {
+	p.backlog += cost
+	switch doublingCount := toSeconds(now.Sub(p.resumeAt)) / 1.5; {
+	case doublingCount < 0:
+		cost = 0
+	case doublingCount < 4:
+		cost = min(p.backlog, p.rate*math.Exp2(doublingCount*doublingCount)*toSeconds(modelStep))
+	default:
+		cost = p.backlog
+	}
+	p.backlog -= cost
+	p.maxBacklog = max(p.maxBacklog, p.backlog)
+	return cost
+}
+
+// modelClient is an open-loop sender. Without a producer, it drops a refused transaction.
 type modelClient struct {
 	name    string
 	getRate func(second float64) float64
@@ -35,6 +59,8 @@ type modelClient struct {
 	limitedFraction float64
 	// server is the index of the server that carries its cost.
 	server int
+
+	producer *modelProducer
 
 	admitted, refused []point
 }
@@ -58,6 +84,8 @@ type modelServer struct {
 	getCapacity func(second float64) float64
 	// getExtraDelay, unless nil, returns a delay that does not depend on the load.
 	getExtraDelay func(second float64) float64
+	// stalls has, by index of a queue, the second at which it is stallDelay late. That delay grows and falls by stallSlope.
+	stalls []float64
 	// maxPause, unless 0, makes each queue work in bursts, as the processes of a saturated machine do.
 	maxPause ir.Duration
 	queues   []Queue
@@ -164,6 +192,9 @@ func (m *model) run(duration ir.Duration) {
 func (m *model) submitTransaction(source *modelSource, client *modelClient, now ir.Time) {
 	mean := client.getRate(getSecond(now)) * toSeconds(modelStep)
 	cost := mean + math.Sqrt(mean)*m.random.NormFloat64()
+	if client.producer != nil {
+		cost = client.producer.takeBatch(cost, now)
+	}
 	if cost <= 0 {
 		return
 	}
@@ -171,10 +202,14 @@ func (m *model) submitTransaction(source *modelSource, client *modelClient, now 
 	for queue, fraction := range client.fractions {
 		loads = append(loads, Load{Queue: queue, Cost: fraction * cost, Reach: source.reach})
 	}
-	if source.table.Check(client.name, loads, cost/client.limitedFraction, now) != nil {
+	if refusal := source.table.Check(client.name, loads, cost/client.limitedFraction, now); refusal != nil {
+		if p := client.producer; p != nil {
+			p.backlog, p.rate, p.resumeAt = p.backlog+cost, refusal.Rate/refusal.Cost*cost, now.Add(refusal.RetryAfter)
+		}
 		client.refused = append(client.refused, point{now, cost})
 		return
 	}
+	source.table.RecordAdmission(cost/client.limitedFraction, now)
 	source.table.Charge(client.name, loads, now)
 	client.admitted = append(client.admitted, point{now, cost})
 	entry := modelEntry{admittedAt: now, arrivesAt: now.Add(source.reach), cost: cost, source: source, client: client}
@@ -206,6 +241,9 @@ func (m *model) measureQueues(server *modelServer, now ir.Time) {
 		}
 		if server.getExtraDelay != nil {
 			delay += ir.Duration(1000 * server.getExtraDelay(getSecond(now)))
+		}
+		if index < len(server.stalls) {
+			delay += ir.Duration(1000 * max(stallDelay-stallSlope*math.Abs(getSecond(now)-server.stalls[index]), 0))
 		}
 		if server.maxPause > 0 && now >= m.pauses[queue][1] {
 			duration := ir.Duration(float64(server.maxPause) * math.Pow(m.random.Float64(), 2))

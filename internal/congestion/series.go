@@ -87,3 +87,28 @@ func (h *admittedHistory) getRate(end ir.Time, duration ir.Duration, now ir.Time
 func (h *admittedHistory) getCostSince(start ir.Time, earlierRate float64) float64 {
 	return h.total - h.getTotalAt(start) + earlierRate*toSeconds(max(h.totals[0].time.Sub(start), 0))
 }
+
+// A source's peak is its highest rate over peakWindow, which decays by a factor of e in peakDecayTime seconds.
+const peakWindow, peakDecayTime = 5 * ir.Second, 30.0
+
+// sourceHistory is the cost that a source has admitted towards all queues.
+type sourceHistory struct {
+	admitted admittedHistory
+	peakRate float64
+}
+
+// advance follows the previous call by elapsed.
+func (h *sourceHistory) advance(elapsed ir.Duration, now ir.Time) {
+	h.admitted.addCost(0, now)
+	h.admitted.totals = h.admitted.totals.getSince(now.Add(-peakWindow))
+	recentRate := (h.admitted.total - h.admitted.totals[0].value) / toSeconds(peakWindow)
+	h.peakRate = max(h.peakRate*math.Exp(-toSeconds(max(elapsed, 0))/peakDecayTime), recentRate)
+}
+
+// scaleToPeak returns the rate of part while the source is at its peak. A refusal holds back all of a producer's messages,
+// so a limit that started from the current rate would compound the cut of another queue.
+func (h *sourceHistory) scaleToPeak(part *admittedHistory, now ir.Time) float64 {
+	start := max(now.Add(-rateWindow), part.totals[0].time)
+	partCost, wholeCost := part.getCostSince(start, 0), h.admitted.total-h.admitted.getTotalAt(start)
+	return max(part.getRate(now, rateWindow, now), h.peakRate*partCost/max(wholeCost, partCost, 1))
+}

@@ -22,6 +22,8 @@ const (
 	// A transaction passes if limited queues carry less than minLimitedFraction of it and are at most maxToleratedDelay late.
 	// A refusal would delay far more messages than those queues do.
 	minLimitedFraction, maxToleratedDelay = 0.25, 6 * ir.Second
+	// minCauseFraction is the part of an apply delay from which the commit delay explains it.
+	minCauseFraction = 7.0 / 8
 	// rateLimitFraction leaves a part of a link's rate_limit to acknowledgements and resends.
 	rateLimitFraction = 15.0 / 16
 )
@@ -61,6 +63,7 @@ type Status struct {
 // Table is a leader's limits. The zero value has none.
 type Table struct {
 	limiters map[Queue]*limiter
+	source   sourceHistory
 	// now is the time of the last Advance.
 	now ir.Time
 	// outageOnset applies before outageUntil, and otherwise overloadOnset before overloadUntil.
@@ -80,7 +83,7 @@ func (t *Table) openLimiter(queue Queue, now ir.Time) *limiter {
 		if t.limiters == nil {
 			t.limiters = map[Queue]*limiter{}
 		}
-		t.limiters[queue] = &limiter{}
+		t.limiters[queue] = &limiter{isCPU: queue.Kind == KindCPU}
 		t.limiters[queue].admitted.addCost(0, now)
 	}
 	return t.limiters[queue]
@@ -98,12 +101,12 @@ func (t *Table) SetHints(ledger ir.LedgerID, hints []Hint, now ir.Time) {
 	for _, hint := range hints {
 		l := t.openLimiter(hint.Queue, now)
 		if l.isListed = true; l.hint.Time != hint.Time {
-			l.addHint(hint, start, now)
+			l.addHint(hint, start, &t.source, now)
 		}
 	}
 	for queue, l := range t.limiters {
 		if queue.Ledger == ledger && !l.isListed && l.hint.Delay > 0 {
-			l.addHint(Hint{}, start, now)
+			l.addHint(Hint{}, start, &t.source, now)
 		}
 		l.isListed = false
 	}
@@ -122,6 +125,7 @@ func (t *Table) RecordCommonDelay(now ir.Time) {
 
 // Advance must be called a few times per second.
 func (t *Table) Advance(now ir.Time) {
+	t.source.advance(now.Sub(t.now), now)
 	t.now = now
 	maps.DeleteFunc(t.limiters, func(_ Queue, l *limiter) bool { return !l.advance(now) })
 }
@@ -132,6 +136,16 @@ func (t *Table) GetDelay(queue Queue) ir.Duration {
 		return l.hint.Delay
 	}
 	return 0
+}
+
+// findCause returns the queue to name for the delay of queue. A block is applied after its commit, so a late commit
+// makes the ledger's apply queue as late.
+func (t *Table) findCause(queue Queue) Queue {
+	commit := Queue{Kind: KindCommit, Ledger: queue.Ledger}
+	if delay := t.GetDelay(commit); queue.Kind == KindApply && delay > 0 && float64(delay) >= minCauseFraction*float64(t.GetDelay(queue)) {
+		return commit
+	}
+	return queue
 }
 
 // findLimiter returns the limiter that applies to load, or nil.
@@ -170,11 +184,16 @@ func (t *Table) Check(client string, loads []Load, totalCost float64, now ir.Tim
 		}
 		if retryAfter := ir.Duration(math.Ceil(wait * float64(ir.Second))); refusal == nil || retryAfter > refusal.RetryAfter {
 			refusal = &Refusal{
-				Queue: load.Queue, Delay: t.GetDelay(load.Queue), RetryAfter: retryAfter, Rate: rate, Cost: load.Cost,
+				Queue: t.findCause(load.Queue), Delay: t.GetDelay(load.Queue), RetryAfter: retryAfter, Rate: rate, Cost: load.Cost,
 			}
 		}
 	}
 	return refusal
+}
+
+// RecordAdmission counts the whole cost of an admitted transaction, whatever its queues.
+func (t *Table) RecordAdmission(totalCost float64, now ir.Time) {
+	t.source.admitted.addCost(totalCost, now)
 }
 
 // Charge counts the loads of an admitted transaction of client. A negative Cost corrects an earlier one.
@@ -193,7 +212,7 @@ func (t *Table) ListQueues(now ir.Time) (statuses []Status) {
 		return nil
 	}
 	for queue, l := range t.limiters {
-		status := Status{Queue: queue, Delay: t.GetDelay(queue)}
+		status := Status{Queue: t.findCause(queue), Delay: t.GetDelay(queue)}
 		if t.now.Sub(l.refusedAt) < releaseTimeout {
 			status.Rate = l.rate
 			status.IsStarving = l.starvedSince != 0 && l.refusedAt.Sub(l.starvedSince) >= starvationTimeouts[l.isFixed]
@@ -205,5 +224,19 @@ func (t *Table) ListQueues(now ir.Time) (statuses []Status) {
 	slices.SortFunc(statuses, func(a, b Status) int {
 		return cmp.Or(cmp.Compare(a.Ledger, b.Ledger), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Link, b.Link))
 	})
-	return statuses
+	return mergeEqualQueues(statuses)
+}
+
+// mergeEqualQueues combines the neighbours in statuses that findCause has given the same name.
+func mergeEqualQueues(statuses []Status) (merged []Status) {
+	for _, status := range statuses {
+		if len(merged) == 0 || merged[len(merged)-1].Queue != status.Queue {
+			merged = append(merged, status)
+			continue
+		}
+		last := &merged[len(merged)-1]
+		last.Delay, last.IsStarving = max(last.Delay, status.Delay), last.IsStarving || status.IsStarving
+		last.Rate = min(cmp.Or(last.Rate, status.Rate), cmp.Or(status.Rate, last.Rate))
+	}
+	return merged
 }

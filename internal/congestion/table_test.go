@@ -77,6 +77,25 @@ func TestLimitThatDoesNotReduceTheDelayIsUndone(t *testing.T) {
 	}
 }
 
+// The leaders on a producer's path are late in turn, as on busy machines, and then catch up by themselves.
+func TestSuccessiveStallsDoNotCompoundTheirLimits(t *testing.T) {
+	const rate = 3000
+	for _, reach := range []ir.Duration{500, 2000, 6000} {
+		m := newModel(1)
+		server := m.addServer(4, newConstant(4*rate/3))
+		server.stalls = []float64{20, 28, 36, 44}
+		client := m.addClient(m.addSource(reach), server, newConstant(rate))
+		client.producer = &modelProducer{}
+		for _, queue := range server.queues {
+			client.fractions[queue] = 0.8
+		}
+		m.run(90 * ir.Second)
+		t.Logf("reach %d ms: backlog %.1f s, last refusal at %.0f s", reach, client.producer.maxBacklog/rate, m.findLastRefusal())
+		expectAtLeast(t, "the last refusal", m.findLastRefusal(), 15)
+		expectAtMost(t, "the longest backlog in seconds", client.producer.maxBacklog/rate, 8)
+	}
+}
+
 func TestClientsWithinTheirShareAreNeverRefused(t *testing.T) {
 	const capacity = 10_000
 	m := newModel(1)
@@ -153,6 +172,44 @@ func TestSecondQueueOfAnOverloadIsLimitedSooner(t *testing.T) {
 	expectAtMost(t, "the time to the second limit", getSecond(second.refused[0].time)-25, getSecond(first.refused[0].time)-5-0.4)
 }
 
+// runCPUOverload offers a constant load for overloadDuration, in the first 30 s of which queue is up to maxDelay late.
+func runCPUOverload(queue Queue, maxDelay, overloadDuration ir.Duration) (table Table, admitted admittedHistory, now ir.Time) {
+	const offeredCost, lateDuration = 200.0, 30 * ir.Second
+	for now = modelStart; now < modelStart.Add(overloadDuration); now = now.Add(modelStep) {
+		if elapsed := now.Sub(modelStart); elapsed%500 == 0 {
+			var hints []Hint
+			if elapsed < lateDuration { // The delay varies, because a constant one would be taken as normal.
+				table.RecordCommonDelay(now)
+				hints = append(hints, Hint{Queue: queue, Time: now, Delay: maxDelay - elapsed%4000/4})
+			}
+			table.SetHints(1, hints, now)
+			table.Advance(now)
+		}
+		loads := []Load{{Queue: queue, Cost: offeredCost, Reach: 500}}
+		if admitted.addCost(0, now); table.Check("client", loads, offeredCost, now) == nil {
+			table.Charge("client", loads, now)
+			admitted.addCost(offeredCost, now)
+		}
+	}
+	return table, admitted, now
+}
+
+func TestLimitOfTheCPUEndsUnderAConstantLoad(t *testing.T) {
+	queue := Queue{Kind: KindCPU, Ledger: 1}
+	if table, _, _ := runCPUOverload(queue, 4000, 90*ir.Second); table.HasQueue(queue) {
+		t.Error("the limit remains 60 s after the last hint")
+	}
+}
+
+func TestLimitOfTheCPURisesSlowlyAndEndsAfterTheOverload(t *testing.T) {
+	queue := Queue{Kind: KindCPU, Ledger: 1}
+	table, admitted, now := runCPUOverload(queue, 1600, 45*ir.Second)
+	expectAtMost(t, "the rate 15 s after the last hint", admitted.getRate(now, rateWindow, now), 1.5*admitted.getRate(now, cpuMeanWindow, now))
+	if table.Advance(now.Add(15 * ir.Second)); table.HasQueue(queue) {
+		t.Error("the limit remains 15 s after its last refusal")
+	}
+}
+
 // A ledger on a full disk commits nothing for seconds, so almost all of its hints are blocked.
 func TestCommonDelayLimitsALateLedgerWithoutEvidenceOfGrowth(t *testing.T) {
 	ledger, link := Queue{Kind: KindCommit, Ledger: 1}, Queue{Kind: KindLink, Ledger: 1, Link: 2}
@@ -187,6 +244,23 @@ func TestCommonDelayLimitsALateLedgerWithoutEvidenceOfGrowth(t *testing.T) {
 		}
 		if isRefused != test.expectsRefusal {
 			t.Errorf("%s: isRefused is %t after 4 s, expected %t", name, isRefused, test.expectsRefusal)
+		}
+	}
+}
+
+func TestLateCommitIsNotNamedAsALateApply(t *testing.T) {
+	const now = ir.Time(1_000_000)
+	commit, apply := Queue{Kind: KindCommit, Ledger: 1}, Queue{Kind: KindApply, Ledger: 1}
+	for commitDelay, expected := range map[ir.Duration]Queue{2000: commit, 300: apply} {
+		var table Table
+		table.SetHints(1, []Hint{{Queue: commit, Time: now, Delay: commitDelay}, {Queue: apply, Time: now, Delay: 2000}}, now)
+		table.Advance(now)
+		table.limiters[apply].rate = 100
+		loads := []Load{{Queue: apply, Cost: 1000}}
+		table.Charge("client", loads, now)
+		refusal, statuses := table.Check("client", loads, 1000, now), table.ListQueues(now)
+		if refusal == nil || refusal.Queue != expected || len(statuses) != 1 || statuses[0] != (Status{Queue: expected, Delay: 2000, Rate: 100}) {
+			t.Errorf("a commit delay of %d ms gives the refusal %+v and the queues %+v, expected only %+v", commitDelay, refusal, statuses, expected)
 		}
 	}
 }

@@ -38,6 +38,9 @@ func (l *launcher) checkBinary(ctx context.Context) error {
 	return binary.checkApplications(l.current)
 }
 
+// minPeerRulesVersion is that of the oldest release whose processes can run beside this one's.
+const minPeerRulesVersion = 3
+
 // checkRules asks the replicas of every host, because this host may run only agents.
 func (l *launcher) checkRules(ctx context.Context, binary *Binary) error {
 	for _, ledger := range l.current.Records().Ledgers {
@@ -53,7 +56,8 @@ func (l *launcher) checkRules(ctx context.Context, binary *Binary) error {
 		// A replica that is down or recovering reports no version. checkQuorumWithout deals with it.
 		status, _ := l.probe.getStatus(ctx, &process)
 		isCompatible := max(status.MinRulesVersion, binary.MinRulesVersion) <=
-			min(status.RulesVersion, binary.RulesVersion)
+			min(status.RulesVersion, binary.RulesVersion) &&
+			status.RulesVersion >= minPeerRulesVersion
 		if status.RulesVersion == 0 || isCompatible {
 			return nil
 		}

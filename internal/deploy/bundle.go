@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"os"
@@ -149,7 +150,7 @@ func (b *Bundler) WriteHosts(outputs map[string]netdir.Directory, options Bundle
 			_ = os.RemoveAll(string(bundle.staging)) // The error that caused the removal is more useful.
 		}
 	}()
-	// The others link the public files of the first bundle, whose size grows with the number of hosts.
+	// The others copy the public files of the first bundle.
 	for _, part := range [][]*hostBundle{bundles[:min(1, len(bundles))], bundles[min(1, len(bundles)):]} {
 		if err := forEach(part, func(bundle *hostBundle) (err error) {
 			if bundle.staging, err = b.stageBundle(bundle.output, bundles[0].staging); err != nil {
@@ -260,7 +261,7 @@ func (b *Bundler) markBundled(residency *netdir.Residency, host string, processe
 	})
 }
 
-// stageBundle returns a temporary directory beside output with the public files, which are hard links into template
+// stageBundle returns a temporary directory beside output with the public files, which are copied from template
 // unless that is empty. The caller renames or removes it. It replaces that of an interrupted command, which has keys.
 func (b *Bundler) stageBundle(output, template netdir.Directory) (netdir.Directory, error) {
 	if _, err := os.Lstat(string(output)); !errors.Is(err, fs.ErrNotExist) {
@@ -274,7 +275,7 @@ func (b *Bundler) stageBundle(output, template netdir.Directory) (netdir.Directo
 	staging := netdir.Directory(path)
 	err := errors.Join(os.RemoveAll(path), os.MkdirAll(staging.GetRevisionsDirectory(), 0o700))
 	if err == nil && template != "" {
-		err = linkPublicFiles(template, staging)
+		err = copyPublicFiles(template, staging)
 	} else if err == nil {
 		err = errors.Join(copyFile(b.source.GetManifestPath(), staging.GetManifestPath(), 0o644), staging.SaveRevisions(b.current))
 	}
@@ -284,14 +285,29 @@ func (b *Bundler) stageBundle(output, template netdir.Directory) (netdir.Directo
 	return staging, nil
 }
 
-// linkPublicFiles shares the manifest and the revisions, which no command modifies in place.
-func linkPublicFiles(source, destination netdir.Directory) error {
+// copyPublicFiles copies the manifest and the revisions. Hard links would make an archive of one bundle's files refer
+// to another's. It does not sync them, which would dominate with many hosts: a bundle can be written again.
+func copyPublicFiles(source, destination netdir.Directory) error {
 	entries, err := os.ReadDir(source.GetRevisionsDirectory())
 	for _, entry := range entries {
-		err = cmp.Or(err, os.Link(filepath.Join(source.GetRevisionsDirectory(), entry.Name()),
+		err = cmp.Or(err, copyPublicFile(filepath.Join(source.GetRevisionsDirectory(), entry.Name()),
 			filepath.Join(destination.GetRevisionsDirectory(), entry.Name())))
 	}
-	return cmp.Or(err, os.Link(source.GetManifestPath(), destination.GetManifestPath()))
+	return cmp.Or(err, copyPublicFile(source.GetManifestPath(), destination.GetManifestPath()))
+}
+
+func copyPublicFile(source, destination string) error {
+	input, err := os.Open(source)
+	if err != nil {
+		return err
+	}
+	defer input.Close()
+	output, err := os.OpenFile(destination, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(output, input)
+	return errors.Join(err, output.Close())
 }
 
 func copyFile(source, destination string, mode fs.FileMode) error {

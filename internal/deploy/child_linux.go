@@ -11,7 +11,7 @@ import (
 
 // timerSlack lets the kernel end a sleep this much later. The Go runtime's monitor thread sleeps for
 // 20 microseconds at a time while a process works; the slack saves a replica 5 to 12% of its CPU
-// (journal/host-measures.md). It does not delay an actor's timers. The systemd units set the same value.
+// (journal/measurements/host-measures.md). It does not delay an actor's timers. The systemd units set the same value.
 const timerSlack = time.Millisecond
 
 // startChild starts child with timerSlack, which it inherits from the starting thread.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/fallowmere/hopgate/client"
 	"github.com/fallowmere/hopgate/internal/health"
+	"github.com/fallowmere/hopgate/internal/longtest"
 	"github.com/fallowmere/hopgate/internal/testnet"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -108,6 +109,7 @@ func readAllPages(t *testing.T, handler http.Handler, path string) (ids []string
 }
 
 func TestPagesHaveEachMatchOnce(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	network := testnet.Start(t, testnet.Options{Topology: `
 ledgers: [{name: A, replicas: 4, finality_delay_ms: 20}, {name: B, replicas: 4, finality_delay_ms: 20}]
 links: [{between: [A, B], protocol: light_client}]

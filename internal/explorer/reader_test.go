@@ -5,11 +5,13 @@ import (
 	"testing"
 
 	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/internal/longtest"
 	"github.com/fallowmere/hopgate/internal/testnet"
 )
 
 // Each message is decided in a block of its own, so both refreshes need more than minScannedBlocks records.
 func TestExecutionsAreCompleteAcrossScanRanges(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	network, err := client.Open(string(testnet.Start(t, testnet.Options{Topology: `
 ledgers: [{name: A, replicas: 4, finality_delay_ms: 20}, {name: B, replicas: 4, finality_delay_ms: 20}]
 links: [{between: [A, B], protocol: light_client}]

@@ -117,3 +117,5 @@ func TestRates(t *testing.T) {
 		t.Errorf("the rate of a decreasing counter is %v, expected 0", rate)
 	}
 }
+
+func TestMain(m *testing.M) { testnet.Main(m) }

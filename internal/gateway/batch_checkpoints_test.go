@@ -3,11 +3,13 @@ package gateway_test
 import (
 	"testing"
 
+	"github.com/fallowmere/hopgate/internal/longtest"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
 
 func TestOutboxToADeadLedgerRetainsOnlyItsOwnCheckpoints(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	f := newFixture(t)
 	f.hub.IsDown = true
 	var batchHeights []uint64

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/fallowmere/hopgate/internal/longtest"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -51,6 +52,7 @@ func (l *mixedLoad) expectResendInOverflowGroup(hubName string) {
 }
 
 func TestSlowPredecessorDelaysNoChannelOfTheOverflowGroup(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for _, blockedCount := range []int{1, 60} {
 		t.Run(fmt.Sprint(blockedCount, " blocked channels"), func(t *testing.T) {
 			forRules3AndReports(t, func(t *testing.T, f *fixture) {
@@ -71,6 +73,7 @@ func TestSlowPredecessorDelaysNoChannelOfTheOverflowGroup(t *testing.T) {
 }
 
 func TestGapDelaysNoChannelOfTheOverflowGroup(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	// During a pause of the load, no outcome shows that the path of the overflow group works.
 	for _, pause := range []ir.Duration{0, 5 * ir.Second} {
 		t.Run(fmt.Sprint("pause of ", pause, " ms"), func(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/fallowmere/hopgate/event"
+	"github.com/fallowmere/hopgate/internal/longtest"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -21,6 +22,7 @@ func TestRepeatedRetriesMakeOneAttempt(t *testing.T) {
 }
 
 func TestAttemptsOfManyLargeMessagesAreCarriedOver(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for name, verdict := range map[string]ir.Verdict{
 		"cancel": ir.VerdictCancelled, "expiry": ir.VerdictExpired, "resend": ir.VerdictExecuted,
 	} {
@@ -168,6 +170,7 @@ func TestStoredRefusalsAreSmallerThanTheirTransaction(t *testing.T) {
 }
 
 func TestRevisionReroutesMoreGroupsThanOneBlockCan(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	f := newBudgetFixture(t, 1)
 	f.GetLink("alpha", "hub").IsCut = true

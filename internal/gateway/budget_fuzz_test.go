@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/fallowmere/hopgate/internal/longtest"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -135,6 +136,7 @@ func (f *fixture) reviseHeavyClient(change func(*registry.Client)) {
 }
 
 func TestRandomTransactionsStayWithinBudgets(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for seed := 1; seed <= *budgetSeedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			z := &transactionFuzzer{fixture: newBudgetFixture(t, uint8(seed)), endorsedIDs: map[ir.MessageID]bool{}}

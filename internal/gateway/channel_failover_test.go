@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/fallowmere/hopgate/event"
+	"github.com/fallowmere/hopgate/internal/longtest"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -76,6 +77,7 @@ func TestIdleChannelGroupCopiesNoRouteWithoutARecentOutcome(t *testing.T) {
 }
 
 func TestBlockedGroupsDoNotReturnToADeadHub(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	f := newFixture(t)
 	f.reviseLedger(beta, func(ledger *registry.Ledger) { ledger.Limits.EarlyBytes = 500_000 })
 	load, maxLatency := f.newMixedLoad(300), f.trackLatency()
@@ -206,6 +208,7 @@ func TestNewChannelsDoNotStartOnADeadHub(t *testing.T) {
 }
 
 func TestChannelsThatOverflowedTheEarlyQuotaStayOffADeadHub(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	f := newFixture(t)
 	f.addPathOverGamma()
 	f.reviseLink("alpha", "bypass", func(link *registry.Link) { link.Removed = true })

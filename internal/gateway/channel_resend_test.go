@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/fallowmere/hopgate/internal/longtest"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -50,6 +51,7 @@ func (f *fixture) failOverMixedLoad(channelCount int, earlyBytes uint64) {
 }
 
 func TestChannelsWithMixedTimeoutsRecoverFromAFailover(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for channelCount, earlyBytes := range map[int]uint64{40: 500_000, 100: 2_000_000, 300: 500_000} {
 		t.Run(fmt.Sprint(channelCount, " channels"), func(t *testing.T) {
 			f := newFixture(t)

@@ -5,12 +5,14 @@ import (
 	"testing"
 
 	"github.com/fallowmere/hopgate/internal/inspect"
+	"github.com/fallowmere/hopgate/internal/longtest"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
 
 // Messages with the default timeout must settle soon after the last fault, long before their deadline.
 func TestRandomFaultsHeal(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for seed := range uint8(4) {
 		t.Run(strconv.Itoa(int(seed)), func(t *testing.T) {

@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"testing"
 
+	"github.com/fallowmere/hopgate/internal/longtest"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -176,6 +177,7 @@ func TestMessagesOfAReplacedLinkAreResentAtItsRemoval(t *testing.T) {
 }
 
 func TestLargeBacklogTakesTheSlowPathEarlyEnoughForItsResend(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	f, send := newFixture(t), newSend(beta)
 	f.addSlowLink()
 	f.hub.IsDown, f.GetLedger("bypass").IsDown, send.Timeout = true, true, 5*ir.Minute

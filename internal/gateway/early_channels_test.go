@@ -4,11 +4,13 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/fallowmere/hopgate/internal/longtest"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
 
 func TestFourChannelsRecoverFromAFailoverWithASmallEarlyQuota(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	f := newFixture(t)
 	f.reviseLedger(beta, func(ledger *registry.Ledger) { ledger.Limits.EarlyBytes = 2_000_000 })
 	var sends []ir.Operation

@@ -11,6 +11,7 @@ import (
 	"github.com/fallowmere/hopgate/apps/inbox"
 	"github.com/fallowmere/hopgate/internal/gateway/gatewaytest"
 	"github.com/fallowmere/hopgate/internal/inspect"
+	"github.com/fallowmere/hopgate/internal/longtest"
 	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -28,6 +29,7 @@ type failoverChaos struct {
 // Each seed starts with rules version 3 or 4, has small quotas at beta, and activates version 4 during the faults.
 // Messages must settle soon after the last fault, long before the deadline of most.
 func TestRandomFailoversSettleEveryMessage(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for seed := range *failoverSeedCount {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {

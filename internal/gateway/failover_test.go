@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/fallowmere/hopgate/internal/gateway/gatewaytest"
+	"github.com/fallowmere/hopgate/internal/longtest"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -35,6 +36,7 @@ func TestShortTimeoutsDoNotOvertakeAResend(t *testing.T) {
 }
 
 func TestOneOfManyDroppedDeferredMessagesIsResentWithinMinutes(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	f := newFixture(t)
 	f.reviseLedger(beta, func(ledger *registry.Ledger) { ledger.Limits.DeferredBytes = 16 << 10 })
 	for range 3 {
@@ -48,6 +50,7 @@ func TestOneOfManyDroppedDeferredMessagesIsResentWithinMinutes(t *testing.T) {
 }
 
 func TestMixedChannelsRecoverFromTwoFailoversWithASmallEarlyQuota(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	f := newFixture(t)
 	f.reviseLedger(beta, func(ledger *registry.Ledger) { ledger.Limits.EarlyBytes = 450_000 })
 	load, maxLatency := f.newMixedLoad(300), f.trackLatency()

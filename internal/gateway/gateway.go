@@ -2,7 +2,7 @@
 // queries to its parts, puts revisions in force and seals each block.
 //
 // Each part is a subpackage that owns its state, and can reach only the parts that its constructor takes.
-// docs/architecture.md lists them.
+// docs/internals/architecture.md lists them.
 package gateway
 
 import (

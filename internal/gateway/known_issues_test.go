@@ -5,11 +5,13 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/gateway"
 	"github.com/fallowmere/hopgate/internal/knownissue"
+	"github.com/fallowmere/hopgate/internal/longtest"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
 
 func TestKnownIssueStuckMessageRetainsLaterDigests(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	f := newFixture(t)
 	f.hub.IsDown = true
 	f.alpha.Send(1, newPinnedSend(ir.Hour))

@@ -8,6 +8,7 @@ import (
 	"github.com/fallowmere/hopgate/event"
 	"github.com/fallowmere/hopgate/internal/gateway/gatewaytest"
 	"github.com/fallowmere/hopgate/internal/inspect"
+	"github.com/fallowmere/hopgate/internal/longtest"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -291,6 +292,7 @@ func (f *fixture) activateRulesV4() {
 
 // Each delay leaves the groups of rules version 3 in another phase of their failover.
 func TestActivationOfRulesVersion4KeepsEveryMessage(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for _, delay := range []ir.Duration{ir.Second, 5 * ir.Second, 7 * ir.Second, 20 * ir.Second} {
 		t.Run(fmt.Sprint(delay, " ms after the failure"), func(t *testing.T) {
 			f := newFixtureWithRules(t, 3)

@@ -9,6 +9,7 @@ import (
 	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/apps/inbox"
 	"github.com/fallowmere/hopgate/internal/gateway/gatewaytest"
+	"github.com/fallowmere/hopgate/internal/longtest"
 	"github.com/fallowmere/hopgate/internal/routing"
 	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/ir"
@@ -61,6 +62,7 @@ func listReferenceSends(t *testing.T, n *gatewaytest.Network) map[ir.LedgerID][]
 }
 
 func TestReferenceFlowsMakeNoRetryWithoutAFault(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for _, window := range []ir.Duration{15 * ir.Second, 10 * ir.Minute} {
 		t.Run(window.Std().String(), func(t *testing.T) {

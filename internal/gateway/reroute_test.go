@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/fallowmere/hopgate/event"
+	"github.com/fallowmere/hopgate/internal/longtest"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -186,6 +187,7 @@ func TestRetryRateIsBoundedInLongOutage(t *testing.T) {
 }
 
 func TestRacesEndInOneOutcome(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const messageCount, roundSize = 25_000, 250
 	for seed := range uint8(4) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/fallowmere/hopgate/internal/gateway"
+	"github.com/fallowmere/hopgate/internal/longtest"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -40,6 +41,7 @@ func (f *fixture) measurePeak(duration ir.Duration, rate int, measure func() uin
 }
 
 func TestOrderedLoadRecoversFromAnOverflowOfTheEarlyQuota(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const rate = 500
 	for name, injectFault := range map[string]func(*fixture){
 		"dead hub":     func(f *fixture) { f.hub.IsDown = true },

@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/fallowmere/hopgate/internal/longtest"
 	"github.com/fallowmere/hopgate/ir"
 )
 
 func TestMessagesToADeadHubDoNotDelayTheFailoverAroundIt(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for name, timeouts := range map[string][]ir.Duration{
 		"expire attempts":             {2000, 3000, 5000, 10000},
 		"expire attempts and resends": {2000, 6000, 9000, 17000},

@@ -8,7 +8,7 @@ import (
 	"github.com/fallowmere/hopgate/registry"
 )
 
-// These tests are failures that operators of other systems reported; see journal/prior-art-scenarios.md.
+// These tests are failures that operators of other systems reported; see journal/measurements/prior-art-scenarios.md.
 
 func TestBacklogOnOneLinkDoesNotDelayOthers(t *testing.T) {
 	f := newFixture(t)

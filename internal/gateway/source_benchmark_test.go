@@ -44,7 +44,7 @@ func recordSourceBlocks(b *testing.B, rulesVersion uint32) (*gatewaytest.Network
 	return n, blocks
 }
 
-// BenchmarkSource compares the CPU time of a source's Apply under two rules versions (journal/routing-by-link-state.md).
+// BenchmarkSource compares the CPU time of a source's Apply under two rules versions (journal/decisions/routing-by-link-state.md).
 func BenchmarkSource(b *testing.B) {
 	for _, rulesVersion := range []uint32{3, 4} {
 		network, blocks := recordSourceBlocks(b, rulesVersion)

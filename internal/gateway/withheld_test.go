@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/fallowmere/hopgate/ir"
@@ -88,6 +89,7 @@ func TestStatusOmitsAFirstAttemptThatWasNeverSent(t *testing.T) {
 	expectEqual(t, "the kind of the listed attempt", status.Attempts[0].Kind.String(), "cancel")
 	expectEqual(t, "SavedAt after a cancellation", status.SavedAt, savedAt)
 	expectEqual(t, "IsWithheld after a cancellation", status.IsWithheld, false)
+	expectEqual(t, "whether StoppedLink is on the path", slices.Contains(status.Attempts[0].Path.Links(), status.StoppedLink), true)
 	status = f.getSourceStatus(expired[len(expired)-1])
 	expectEqual(t, "the attempt count after the deadline", len(status.Attempts), 1)
 	expectEqual(t, "IsWithheld after the deadline", status.IsWithheld, true)

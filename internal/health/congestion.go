@@ -35,6 +35,7 @@ func (d *diagnosis) diagnoseCongestion(ledger string, link ir.LinkID) *Problem {
 var congestionRemedies = map[string]string{
 	"commit":     "give the replicas faster disks or more bandwidth",
 	"apply":      "give the replicas more CPU or faster disks",
+	"cpu":        "give the network more machines or cores",
 	"claim":      "give the link's proposers and its receiver more CPU",
 	"relay":      "give the link's agents and its two ledgers more CPU or bandwidth",
 	"rate_limit": "raise the limit with `hopgate link set`",

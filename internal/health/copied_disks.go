@@ -4,12 +4,12 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/ledger/witness"
 	"github.com/fallowmere/hopgate/registry"
 )
 
 func (d *diagnosis) awaitsRestore(record *registry.Ledger) bool {
-	return slices.ContainsFunc(d.listBlockers(record), ledger.Blocker.AwaitsRestore)
+	return slices.ContainsFunc(d.listBlockers(record), witness.Blocker.AwaitsRestore)
 }
 
 func newUnusedPermitProblem(name string, restored []string) *Problem {
@@ -33,7 +33,7 @@ func (d *diagnosis) explainCopiedDisks(record *registry.Ledger) *Problem {
 	if slices.Contains(restored, record.Name) {
 		return newUnusedPermitProblem(record.Name, restored)
 	}
-	if d.listBlockers(record)[0].Reason == ledger.BlockPermit {
+	if d.listBlockers(record)[0].Reason == witness.BlockPermit {
 		return newProblem(CauseRestorePending, "%s was restored, and waits for the permit of that restore", record.Name).
 			setRemedy("in the directory of the restore, run %s; if that directory is lost, restore the ledger again",
 				"ledger finish-restore "+record.Name)

@@ -307,3 +307,12 @@ func TestFullInboxNamesItsSlowestGroup(t *testing.T) {
 		t.Errorf("no finding names the group audit: %+v", findings)
 	}
 }
+
+func formatTopology(linkFields string) string {
+	return `
+ledgers: [{name: A, replicas: 4, finality_delay_ms: 50}, {name: B, replicas: 4, finality_delay_ms: 50}]
+links: [{between: [A, B], ` + linkFields + `}]
+`
+}
+
+func TestMain(m *testing.M) { testnet.Main(m) }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/health"
 	"github.com/fallowmere/hopgate/internal/knownissue"
-	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/ledger/digest"
 )
 
 // splitStates gives each of groups, which are replicas of ledger B, a state of its own.
@@ -16,7 +16,7 @@ func (o observation) splitStates(groups ...[]string) {
 	o.failReads("B")
 	for _, group := range groups {
 		for _, name := range group {
-			digests := ledger.DigestStatus{DisputedHeight: 9}
+			digests := digest.Status{DisputedHeight: 9}
 			for _, peer := range slices.Concat(groups...) {
 				if !slices.Contains(group, peer) {
 					digests.DifferingPeers = append(digests.DifferingPeers, peer)
@@ -71,7 +71,7 @@ func TestDivergenceKeepsTheStateOfTheLongestRunningReplica(t *testing.T) {
 func TestDivergenceReplacesAnAgreeingReplicaOfAnEarlierRelease(t *testing.T) {
 	o := newPairObservation(t)
 	o.splitStates([]string{"B-r1", "B-r3"}, []string{"B-r2", "B-r4"})
-	o.editProcess("B-r3", func(p *health.ProcessObservation) { p.Replica.Digests = ledger.DigestStatus{} })
+	o.editProcess("B-r3", func(p *health.ProcessObservation) { p.Replica.Digests = digest.Status{} })
 	o.checkProblem(t, "B", health.CauseStateDiverged, "[[down B-r2 B-r3 B-r4] [up --force-recovery B-r2 B-r3 B-r4]]")
 }
 
@@ -81,7 +81,7 @@ func TestKnownIssueDivergenceRemedyKeepsOnlyALeaderOfAnEarlierRelease(t *testing
 	serving := o.Ledgers["B"]
 	o.splitStates([]string{"B-r1", "B-r2"}, []string{"B-r3", "B-r4"})
 	o.Ledgers["B"] = serving
-	o.editProcess("B-r1", func(p *health.ProcessObservation) { p.Replica.Digests = ledger.DigestStatus{} })
+	o.editProcess("B-r1", func(p *health.ProcessObservation) { p.Replica.Digests = digest.Status{} })
 	emptiesAllDisputed := slices.ContainsFunc(health.Diagnose(*o.Observation), func(f health.Finding) bool {
 		return len(f.Commands) > 0 && slices.Equal(f.Commands[0], []string{"down", "B-r2", "B-r3", "B-r4"})
 	})

@@ -50,7 +50,7 @@ var Kinds = []Kind{
 	KindChannel,
 }
 
-// Cause identifies the root cause of a Finding. docs/health.md describes each.
+// Cause identifies the root cause of a Finding. docs/operate/health.md describes each.
 type Cause string
 
 // Causes.

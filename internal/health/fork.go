@@ -52,7 +52,7 @@ func (d *diagnosis) diagnoseFork(name string, installed *registry.Registry) *Pro
 		problem.Reason += ", and this directory cannot verify its move of the sequencer"
 		return problem.setRemedy("repeat this command in the directory that moved the sequencer. If none did, " + stolenKeyRemedy)
 	}
-	return problem.setRemedy(`no move of the sequencer decides between them; see "Rollouts" in docs/operations.md`)
+	return problem.setRemedy(`no move of the sequencer decides between them; see docs/operate/rollouts.md`)
 }
 
 const stolenKeyRemedy = "a replaced operator key is stolen, and the ledgers that have the move need the restore"

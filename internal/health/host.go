@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/ledger/recovery"
 	"github.com/fallowmere/hopgate/registry"
 )
 
@@ -61,5 +61,5 @@ func (d *diagnosis) isWaitingForHost(record *registry.Ledger) bool {
 // isRecoveryWaitingForHost reports whether symptom is a recovery that ends with the outage of a host.
 func (d *diagnosis) isRecoveryWaitingForHost(name string, symptom processSymptom) bool {
 	return symptom.cause == CauseRecovering && d.isWaitingForHost(d.ledgersByReplica[name]) &&
-		d.Processes[name].Replica.RecoveryWait == string(ledger.WaitMembers)
+		d.Processes[name].Replica.RecoveryWait == string(recovery.WaitMembers)
 }

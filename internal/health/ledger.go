@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/fallowmere/hopgate/client"
-	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/ledger/recovery"
 	"github.com/fallowmere/hopgate/registry"
 )
 
@@ -144,15 +144,15 @@ func (d *diagnosis) explainUnavailability(record *registry.Ledger) *Problem {
 // hasEmptyMajority reports whether a replica of the ledger has found a majority of empty disks.
 func (d *diagnosis) hasEmptyMajority(record *registry.Ledger) bool {
 	return slices.ContainsFunc(d.listMembers(record), func(name string) bool {
-		return d.Processes[name].Replica.RecoveryWait == string(ledger.WaitOperator)
+		return d.Processes[name].Replica.RecoveryWait == string(recovery.WaitOperator)
 	})
 }
 
 // hasLog is false for a replica that started without an entry and still polls the other members.
 func (d *diagnosis) hasLog(name string) bool {
 	replica := d.Processes[name].Replica
-	wait := ledger.RecoveryWait(replica.RecoveryWait)
-	return replica.StartIndex > 0 || wait != ledger.WaitOperator && wait != ledger.WaitMembers
+	wait := recovery.Wait(replica.RecoveryWait)
+	return replica.StartIndex > 0 || wait != recovery.WaitOperator && wait != recovery.WaitMembers
 }
 
 // explainEmptyDisks returns the problem of a ledger with a majority of empty disks. All such ledgers need one restore,
@@ -177,7 +177,7 @@ func (d *diagnosis) explainEmptyDisks(record *registry.Ledger) *Problem {
 			empty = append(empty, other.Name)
 		}
 	}
-	remedy, starts := "put the disks back, or any *.discarded data in data/ (docs/storage.md); "+
+	remedy, starts := "put the disks back, or any *.discarded data in data/ (docs/internals/storage.md); "+
 		"if those are gone, accept the loss: run %s; in data/, replace the "+
 		"empty replicas' directories with their backups, if any, and keep the others", ""
 	commands := []string{"down " + strings.Join(restored, " "), "ledger restore " + strings.Join(restored, " ")}
@@ -245,8 +245,8 @@ func (d *diagnosis) explainSilentReplicas(record *registry.Ledger, reason string
 	}
 	problem := newProblem(CauseDiskEmpty, "%s %s", reason, formatNames(silent))
 	steps = slices.Insert(steps, 0, "first make "+formatNames(silent)+" answer, and keep the data")
-	steps = append(steps, "then repeat this command. Only if that data is permanently lost, see docs/ledger.md for "+
-		"--lost-replicas or, if no replica has data, docs/operations.md for a restore")
+	steps = append(steps, "then repeat this command. Only if that data is permanently lost, see docs/internals/ledger.md for "+
+		"--lost-replicas or, if no replica has data, docs/operate/restore.md for a restore")
 	problem.Remedy, problem.Commands = strings.Join(steps, "; "), commands
 	return problem
 }

@@ -11,7 +11,8 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/health"
-	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/ledger/recovery"
+	"github.com/fallowmere/hopgate/internal/ledger/witness"
 	"github.com/fallowmere/hopgate/internal/probe"
 	"github.com/fallowmere/hopgate/internal/testnet"
 	"github.com/fallowmere/hopgate/ir"
@@ -30,7 +31,7 @@ func (o observation) failReads(name string) {
 }
 
 // setRecoveryWait marks the first replicaCount replicas of ledger B as recovering.
-func (o observation) setRecoveryWait(wait ledger.RecoveryWait, replicaCount int) {
+func (o observation) setRecoveryWait(wait recovery.Wait, replicaCount int) {
 	for index := range replicaCount {
 		replica := &o.Ledgers["B"].Replicas[index]
 		replica.Recovering = true
@@ -44,7 +45,7 @@ func (o observation) eraseDisks(names ...string) {
 		o.failReads(name)
 		for _, replica := range o.Ledgers[name].Replicas {
 			o.editProcess(replica.Name, func(p *health.ProcessObservation) {
-				p.Replica.RecoveryWait = string(ledger.WaitOperator)
+				p.Replica.RecoveryWait = string(recovery.WaitOperator)
 			})
 		}
 	}
@@ -59,7 +60,7 @@ func (o observation) stopReplicas(name string, indices ...int) {
 	}
 }
 
-// downgradeBinaries gives the processes called names the report of ea271bc.
+// downgradeBinaries gives the processes called names the report of 635ed7f.
 func (o observation) downgradeBinaries(names ...string) {
 	for _, name := range names {
 		o.editProcess(name, func(p *health.ProcessObservation) { p.RulesVersion = 0 })
@@ -89,9 +90,9 @@ func TestForcedRecoveryIsAdvisedOnlyWithALog(t *testing.T) {
 	const forceCommands = "[[down B] [ledger restore B] [up --force-recovery B]]"
 	o := newPairObservation(t)
 	o.failReads("B")
-	o.setRecoveryWait(ledger.WaitOperator, 3)
+	o.setRecoveryWait(recovery.WaitOperator, 3)
 	o.checkProblem(t, "B", health.CauseDiskEmpty, forceCommands) // B-r4 has run since index 0.
-	o.setRecoveryWait(ledger.WaitOperator, 4)
+	o.setRecoveryWait(recovery.WaitOperator, 4)
 	o.checkProblem(t, "B", health.CauseDiskEmpty, restoreCommands)
 	o.editProcess("B-r4", func(p *health.ProcessObservation) { p.Replica.StartIndex = 7 })
 	o.checkProblem(t, "B", health.CauseDiskEmpty, forceCommands)
@@ -103,7 +104,7 @@ func TestForcedRecoveryIsAdvisedOnlyWithALog(t *testing.T) {
 func TestSilentReplicaDoesNotCountAsEmpty(t *testing.T) {
 	o := newPairObservation(t)
 	o.failReads("B")
-	o.setRecoveryWait(ledger.WaitOperator, 3)
+	o.setRecoveryWait(recovery.WaitOperator, 3)
 	o.editProcess("B-r4", func(p *health.ProcessObservation) { p.Report = probe.Report{} }) // Only its API answers.
 	o.checkProblem(t, "B", health.CauseDiskEmpty, "[]")
 	o.Ledgers["B"].Replicas[3].Err = os.ErrDeadlineExceeded
@@ -150,7 +151,7 @@ links: [{between: [A, B], protocol: light_client}, {between: [B, C], protocol: l
 	o.checkProblem(t, "A", health.CauseDiskEmpty, "[[down A] [ledger restore A] [up A]]")
 	o.failReads("B")
 	o.editProcess("B-r1", func(p *health.ProcessObservation) {
-		p.Replica.Blockers = []ledger.Blocker{{Ledger: 1, Reason: ledger.BlockSilent}}
+		p.Replica.Blockers = []witness.Blocker{{Ledger: 1, Reason: witness.BlockSilent}}
 	})
 	o.checkProblem(t, "A", health.CauseDiskEmpty, "[[down A] [ledger restore A] [up A]]")
 	o.stopReplicas("B", 0)
@@ -206,17 +207,17 @@ func TestCertificateRemediesIncludeTheInstallation(t *testing.T) {
 func TestEverySkipOfAWitnessRequiresRightClocks(t *testing.T) {
 	o := newPairObservation(t)
 	o.failReads("B")
-	for commands, blocker := range map[string]ledger.Blocker{
-		"[[ledger skip-witness A]]": {Reason: ledger.BlockSilent},
+	for commands, blocker := range map[string]witness.Blocker{
+		"[[ledger skip-witness A]]": {Reason: witness.BlockSilent},
 		"[[ledger skip-witness A --ledger B]]": {
-			Reason: ledger.BlockAnswer, Refusal: ir.Errorf(ir.CodeInternal, "failure"),
+			Reason: witness.BlockAnswer, Refusal: ir.Errorf(ir.CodeInternal, "failure"),
 		},
 		"[[ledger restore B] [ledger skip-witness A --ledger B]]": {
-			Reason: ledger.BlockAnswer, Refusal: ir.Errorf(ir.CodeRolledBack, "lost block"),
+			Reason: witness.BlockAnswer, Refusal: ir.Errorf(ir.CodeRolledBack, "lost block"),
 		},
 	} {
 		blocker.Ledger = 1
-		o.editProcess("B-r1", func(p *health.ProcessObservation) { p.Replica.Blockers = []ledger.Blocker{blocker} })
+		o.editProcess("B-r1", func(p *health.ProcessObservation) { p.Replica.Blockers = []witness.Blocker{blocker} })
 		if remedy := o.checkProblem(t, "B", health.CauseWitnessMissing, commands); !strings.Contains(remedy, "clocks") {
 			t.Errorf("the remedy %q has no condition on the clocks", remedy)
 		}

@@ -5,13 +5,13 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/ledger/witness"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
 
 // listBlockers returns the ledgers for which the restarted leader of record waits.
-func (d *diagnosis) listBlockers(record *registry.Ledger) (blockers []ledger.Blocker) {
+func (d *diagnosis) listBlockers(record *registry.Ledger) (blockers []witness.Blocker) {
 	for _, name := range d.listMembers(record) {
 		blockers = append(blockers, d.Processes[name].Replica.Blockers...)
 	}
@@ -31,11 +31,11 @@ func (d *diagnosis) diagnoseWitnessWait(record *registry.Ledger) *Problem {
 		if problem := d.diagnoseRolledBackWitness(waiting.Name, blockers); problem != nil {
 			return problem
 		}
-		var unexplained []ledger.Blocker
+		var unexplained []witness.Blocker
 		for _, blocker := range blockers {
 			other := d.Registry.GetLedger(blocker.Ledger)
 			switch {
-			case blocker.Reason != ledger.BlockWaiting || other == nil || len(d.listBlockers(other)) == 0:
+			case blocker.Reason != witness.BlockWaiting || other == nil || len(d.listBlockers(other)) == 0:
 				unexplained = append(unexplained, blocker)
 			case !slices.Contains(queue, other):
 				queue = append(queue, other)
@@ -53,24 +53,24 @@ func (d *diagnosis) diagnoseWitnessWait(record *registry.Ledger) *Problem {
 
 // diagnoseRolledBackWitness returns the problem of the ledger called name if it or one of its blockers is known to
 // have lost blocks, or nil. That precedes every other cause, whose remedy would skip the check that has found the loss.
-func (d *diagnosis) diagnoseRolledBackWitness(name string, blockers []ledger.Blocker) *Problem {
-	if index := slices.IndexFunc(blockers, ledger.Blocker.IsContradiction); index >= 0 {
+func (d *diagnosis) diagnoseRolledBackWitness(name string, blockers []witness.Blocker) *Problem {
+	if index := slices.IndexFunc(blockers, witness.Blocker.IsContradiction); index >= 0 {
 		return d.describeBlockers(name, blockers[index:])
 	}
-	var stopped []ledger.Blocker
+	var stopped []witness.Blocker
 	for _, blocker := range blockers {
-		witness := d.Registry.GetLedger(blocker.Ledger)
-		if witness == nil {
+		blocking := d.Registry.GetLedger(blocker.Ledger)
+		if blocking == nil {
 			continue
 		}
-		if d.awaitsRestore(witness) {
-			return d.explainCopiedDisks(witness)
+		if d.awaitsRestore(blocking) {
+			return d.explainCopiedDisks(blocking)
 		}
-		if others := d.listBlockers(witness); slices.ContainsFunc(others, ledger.Blocker.IsContradiction) {
-			return d.diagnoseRolledBackWitness(witness.Name, others)
+		if others := d.listBlockers(blocking); slices.ContainsFunc(others, witness.Blocker.IsContradiction) {
+			return d.diagnoseRolledBackWitness(blocking.Name, others)
 		}
-		if blocker.Reason == ledger.BlockStopped || d.Ledgers[witness.Name].Overview.GetRollback() != nil {
-			stopped = append(stopped, ledger.Blocker{Ledger: witness.ID, Reason: ledger.BlockStopped})
+		if blocker.Reason == witness.BlockStopped || d.Ledgers[blocking.Name].Overview.GetRollback() != nil {
+			stopped = append(stopped, witness.Blocker{Ledger: blocking.ID, Reason: witness.BlockStopped})
 		}
 	}
 	if len(stopped) == 0 {
@@ -80,7 +80,7 @@ func (d *diagnosis) diagnoseRolledBackWitness(name string, blockers []ledger.Blo
 }
 
 // describeBlockers describes those of blockers that have the reason of the first.
-func (d *diagnosis) describeBlockers(name string, blockers []ledger.Blocker) *Problem {
+func (d *diagnosis) describeBlockers(name string, blockers []witness.Blocker) *Problem {
 	first := blockers[0]
 	var names []string
 	for _, blocker := range blockers {
@@ -95,11 +95,11 @@ func (d *diagnosis) describeBlockers(name string, blockers []ledger.Blocker) *Pr
 		return newProblem(CauseClockOffset, "%s has restarted after a reboot, and most of its machines' clocks are not "+
 			"synchronized yet", name).setRemedy("start their time service or, only if the clocks are right, run %s",
 			"ledger skip-witness "+name+" --ledger "+name+" --clock-only")
-	case first.Reason == ledger.BlockClock:
+	case first.Reason == witness.BlockClock:
 		return newProblem(CauseClockOffset, "%s is new or has restarted after a reboot, and its clocks are %s the time of %s",
 			name, formatOffset(first.TimeLead), listed).
 			setRemedy("correct the clocks or, only if those of the waiting ledger are right, run %s", skip+" --clock-only")
-	case first.Reason == ledger.BlockStopped:
+	case first.Reason == witness.BlockStopped:
 		return newProblem(CauseWitnessMissing, "%s has restarted, and its witness %s has lost blocks", name, listed).
 			setRemedy("run %s, with the name of every other ledger that started from old disks",
 				"ledger restore "+strings.Join(names, " "))
@@ -111,9 +111,9 @@ func (d *diagnosis) describeBlockers(name string, blockers []ledger.Blocker) *Pr
 		return newProblem(CauseWitnessMissing, "%s has restarted, and its check with %s fails: %v",
 			name, listed, first.Refusal).setRemedy("remove that cause or, only if no block was lost and the clocks are right, run %s",
 			skip)
-	case slices.ContainsFunc(blockers, func(b ledger.Blocker) bool { return d.isWaitingForHost(d.Registry.GetLedger(b.Ledger)) }):
+	case slices.ContainsFunc(blockers, func(b witness.Blocker) bool { return d.isWaitingForHost(d.Registry.GetLedger(b.Ledger)) }):
 		return d.hostOutage.addPrefix("%s has restarted, and waits for the rollback check of %s: ", name, listed)
-	case first.Reason == ledger.BlockAnswer:
+	case first.Reason == witness.BlockAnswer:
 		return newProblem(CauseWitnessMissing, "%s has restarted, and applies the answer of %s", name, listed).
 			setRemedy("wait for the ledger's finality delay")
 	}

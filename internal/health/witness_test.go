@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/health"
-	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/ledger/witness"
 	"github.com/fallowmere/hopgate/internal/testnet"
 	"github.com/fallowmere/hopgate/ir"
 	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
@@ -19,18 +19,18 @@ func TestWaitForAWitnessNamesItsCauseAndOneCommand(t *testing.T) {
 ledgers: [{name: A, replicas: 4}, {name: B, replicas: 4}, {name: C, replicas: 4}]
 links: [{between: [A, B], protocol: light_client}, {between: [B, C], protocol: light_client}]`}).LoadRegistry()
 	conflict := ir.Errorf(ir.CodeRolledBack, "a block is missing")
-	for expected, blocker := range map[string]ledger.Blocker{
-		"ledger skip-witness C":                         {Ledger: 3, Reason: ledger.BlockSilent},
-		"ledger skip-witness C --ledger B --clock-only": {Ledger: 3, Reason: ledger.BlockClock, TimeLead: time.Hour},
-		"ledger restore C":                              {Ledger: 3, Reason: ledger.BlockStopped},
-		"ledger restore B":                              {Ledger: 3, Reason: ledger.BlockAnswer, Refusal: conflict},
+	for expected, blocker := range map[string]witness.Blocker{
+		"ledger skip-witness C":                         {Ledger: 3, Reason: witness.BlockSilent},
+		"ledger skip-witness C --ledger B --clock-only": {Ledger: 3, Reason: witness.BlockClock, TimeLead: time.Hour},
+		"ledger restore C":                              {Ledger: 3, Reason: witness.BlockStopped},
+		"ledger restore B":                              {Ledger: 3, Reason: witness.BlockAnswer, Refusal: conflict},
 	} {
 		observed := newHealthyObservation(current)
-		blockers := map[string]ledger.Blocker{"A": {Ledger: 2, Reason: ledger.BlockWaiting}, "B": blocker}
+		blockers := map[string]witness.Blocker{"A": {Ledger: 2, Reason: witness.BlockWaiting}, "B": blocker}
 		for name, blocker := range blockers {
 			observed.Ledgers[name] = health.LedgerObservation{Err: ir.Errorf(ir.CodeUnavailable, "no leader")}
 			observed.editProcess(name+"-r1", func(process *health.ProcessObservation) {
-				process.Replica.Blockers = []ledger.Blocker{blocker}
+				process.Replica.Blockers = []witness.Blocker{blocker}
 			})
 		}
 		findings := slices.DeleteFunc(health.Diagnose(*observed.Observation), func(finding health.Finding) bool {
@@ -52,11 +52,11 @@ func TestNoRemedySkipsARolledBackWitness(t *testing.T) {
 	current := testnet.Init(t, testnet.Options{Topology: `
 ledgers: [{name: A, replicas: 4}, {name: B, replicas: 4}]
 links: [{between: [A, B], protocol: light_client}]`}).LoadRegistry()
-	contradiction := ledger.Blocker{Ledger: 2, Reason: ledger.BlockAnswer, Refusal: ir.Errorf(ir.CodeRolledBack, "lost")}
-	for _, reason := range []ledger.BlockReason{ledger.BlockSilent, ledger.BlockWaiting} {
+	contradiction := witness.Blocker{Ledger: 2, Reason: witness.BlockAnswer, Refusal: ir.Errorf(ir.CodeRolledBack, "lost")}
+	for _, reason := range []witness.BlockReason{witness.BlockSilent, witness.BlockWaiting} {
 		for _, isStopped := range []bool{false, true} {
 			observed := newHealthyObservation(current)
-			blockers := map[string]ledger.Blocker{"A": contradiction, "B": {Ledger: 1, Reason: reason}}
+			blockers := map[string]witness.Blocker{"A": contradiction, "B": {Ledger: 1, Reason: reason}}
 			if isStopped {
 				delete(blockers, "A")
 				observed.Ledgers["A"].Overview.Rollback = &hopgatev1.Error{}
@@ -64,7 +64,7 @@ links: [{between: [A, B], protocol: light_client}]`}).LoadRegistry()
 			for name, blocker := range blockers {
 				observed.Ledgers[name] = health.LedgerObservation{Err: ir.Errorf(ir.CodeUnavailable, "no leader")}
 				observed.editProcess(name+"-r1", func(process *health.ProcessObservation) {
-					process.Replica.Blockers = []ledger.Blocker{blocker}
+					process.Replica.Blockers = []witness.Blocker{blocker}
 				})
 			}
 			var commands []string

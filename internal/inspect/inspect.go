@@ -168,6 +168,8 @@ type SourceStatus struct {
 	IsDeferred bool
 	// IsWithheld is set while no attempt has been sent. Attempts then holds only the planned one.
 	IsWithheld bool
+	// StoppedLink is the first link of the last attempt's path that is reported as stopped, if the first attempt was not sent.
+	StoppedLink ir.LinkID
 	// SavedAt is the time of the block that saved the message.
 	SavedAt ir.Time
 	Cursor  UnsettledCursor

@@ -11,3 +11,12 @@ func Expect(t testing.TB, hasOccurred bool, description string) {
 	}
 	t.Skipf("expected failure: %s", description)
 }
+
+// ExpectRace is Expect for an issue that depends on timing, so a run without it passes.
+func ExpectRace(t testing.TB, hasOccurred bool, description string) {
+	t.Helper()
+	if hasOccurred {
+		t.Skipf("expected failure: %s", description)
+	}
+	t.Logf("the known issue did not occur in this run: %s", description)
+}

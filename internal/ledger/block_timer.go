@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/actor"
+	"github.com/fallowmere/hopgate/internal/ledger/clock"
+	"github.com/fallowmere/hopgate/internal/ledger/consensus"
+	"github.com/fallowmere/hopgate/internal/ledger/eventloop"
 	"github.com/fallowmere/hopgate/internal/ledger/schedule"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
@@ -22,25 +25,33 @@ type blockPlan struct {
 func newScheduler(r *Replica) schedule.Scheduler {
 	return schedule.NewScheduler(schedule.Config{
 		Interval: r.config.BlockInterval.Std(), FinalityDelay: r.config.FinalityDelay.Std(), Group: r.config.TickGroup,
-		GetLoad: func() actor.Load { return combineLoads(r.env.GetLoad(), r.peers, r.env.Elapsed()) },
+		GetLoad: func() schedule.Load { return combineLoads(r.env.GetLoad(), r.loads.ListCurrent(r.env.Elapsed())) },
 	}, r.env.Elapsed())
 }
 
 // combineLoads returns own, with the values of the second-busiest peer's machine if that is busier than its own.
 // Followers do most of a block's work, and the busiest machines make the tail. One of them alone does not count, because
 // its roles move away, and its load may be none of the network's.
-func combineLoads(own actor.Load, peers []*member, now time.Duration) actor.Load {
-	var loads []actor.Load
-	for _, peer := range peers {
-		if now < peer.load.expiresAt {
-			loads = append(loads, peer.load.report.Load)
+func combineLoads(own actor.Load, loads []actor.Load) schedule.Load {
+	slices.SortStableFunc(loads, func(a, b actor.Load) int { return cmp.Compare(b.Utilization, a.Utilization) })
+	combined := schedule.Load{Load: own}
+	if len(loads) > 1 {
+		if loads[1].Utilization > own.Utilization {
+			combined.Utilization, combined.RunQueueRatio = loads[1].Utilization, loads[1].RunQueueRatio
+		}
+		if median := loads[len(loads)/2]; median.RunQueueRatio >= minContendedRunQueueRatio {
+			combined.MedianUtilization = median.Utilization
 		}
 	}
-	slices.SortStableFunc(loads, func(a, b actor.Load) int { return cmp.Compare(b.Utilization, a.Utilization) })
-	if len(loads) > 1 && loads[1].Utilization > own.Utilization {
-		own.Utilization, own.RunQueueRatio = loads[1].Utilization, loads[1].RunQueueRatio
-	}
-	return own
+	return combined
+}
+
+// A machine whose processes wait less than minContendedRunQueueRatio is busy only with programs of a low priority.
+const minContendedRunQueueRatio = 1
+
+// GetMedianUtilization returns schedule.Load.MedianUtilization of a leader.
+func (r *Replica) GetMedianUtilization() float64 {
+	return combineLoads(actor.Load{}, r.loads.ListCurrent(r.env.Elapsed())).MedianUtilization
 }
 
 // machineWake is the machine's GetNextWake after the block with the time readAt.
@@ -92,37 +103,37 @@ func (p *proposer) advanceBlockTimer() {
 	r := p.replica
 	p.closeDueBlocks(r.env.Elapsed())
 	// Block times are rounded up, so small corrections of the clock leave a tick's time unchanged.
-	p.scheduler.SetOrigin(-time.Millisecond/4 - r.config.FinalityDelay.Std() - r.clock.stampOffset)
+	p.scheduler.SetOrigin(-time.Millisecond/4 - r.config.FinalityDelay.Std() - r.clock.GetStampOffset())
 	p.planBlock(r.env.Elapsed())
 	p.closeDueBlocks(r.env.Elapsed())
-	p.offloadChecks(p.openEntry.getDeadline(never, 0))
-	entryDeadline := never // The end of the offloaded checks is an event.
+	p.offloadChecks(p.openEntry.getDeadline(eventloop.Never, 0))
+	entryDeadline := eventloop.Never // The end of the offloaded checks is an event.
 	if p.checks.offloaded == nil {
-		if p.openEntry.getDeadline(never, 0) <= r.env.Elapsed() {
+		if p.openEntry.getDeadline(eventloop.Never, 0) <= r.env.Elapsed() {
 			p.replicateBlocks()
 		}
 		entryDeadline = p.openEntry.getDeadline(p.plan.closeAt, p.getEntrySpan())
 	}
-	r.setDeadline(&p.timer, min(entryDeadline, p.getEmptyBlockDeadline(), cmp.Or(p.reportsDueAt, never)), nil)
+	r.env.SetDeadline(&p.timer, min(entryDeadline, p.getEmptyBlockDeadline(), cmp.Or(p.reportsDueAt, eventloop.Never)), nil)
 }
 
 // getEmptyBlockDeadline returns the monotonic time of the next regular block that needs no transaction.
 func (p *proposer) getEmptyBlockDeadline() time.Duration {
 	switch r := p.replica; {
-	case p.witnesses.isCheckingTime() || r.awaitsWitnessTime() || p.handover.successor != nil:
-	case r.clock.hasUnsavedStep || p.witnesses.needsServiceBlock() || p.witnesses.hasUnannouncedMember():
+	case p.witnesses.IsCheckingTime() || r.proposer.witnesses.AwaitsWitnessTime() || p.handover.successor != nil:
+	case r.clock.HasUnsavedStep() || p.witnesses.NeedsServiceBlock() || p.witnesses.HasUnannouncedMember():
 		return p.scheduler.GetContinuationDeadline()
-	case p.witnesses.isWaiting():
+	case p.witnesses.IsWaiting():
 	case p.wake.isWorkLeftOver():
 		// More blocks do not help a replica that cannot keep up with them.
 		if r.getApplyLag() > maxClientApplyLag {
-			return never
+			return eventloop.Never
 		}
 		return p.scheduler.GetContinuationDeadline()
 	case p.wake.dueAt > p.lastRegularTime || p.lastBlockTime == 0:
-		return p.scheduler.GetTimerDeadline(r.toDeadline(toClockValue(p.wake.dueAt)))
+		return p.scheduler.GetTimerDeadline(r.clock.ToDeadline(clock.ToValue(p.wake.dueAt)))
 	}
-	return never
+	return eventloop.Never
 }
 
 // GetNextTick returns the time until a leader's next block for new messages, and between such blocks. Both
@@ -133,4 +144,20 @@ func (r *Replica) GetNextTick() (delay, interval time.Duration) {
 	}
 	scheduler, now := &r.proposer.scheduler, r.env.Elapsed()
 	return scheduler.GetNextTick(now) - now, scheduler.GetInterval()
+}
+
+// getEntrySpan returns the span of the next entry. That of a busy log is short whatever the finality delay, so that the
+// log can be steady, and a failover loses few blocks. Such an entry is still large enough to share its fixed costs.
+func (p *proposer) getEntrySpan() time.Duration {
+	span := p.replica.config.EntrySpan
+	if p.replica.node.IsNearlyBusy() {
+		return min(span, consensus.MaxBusyGap-p.scheduler.GetInterval())
+	}
+	return span
+}
+
+// ExchangeTickLevels passes receiverLevel to a leader's schedule.Scheduler.FollowReceivers, and returns its GetSenderLevel.
+func (r *Replica) ExchangeTickLevels(receiverLevel int) (senderLevel int) {
+	r.proposer.scheduler.FollowReceivers(receiverLevel)
+	return r.proposer.scheduler.GetSenderLevel()
 }

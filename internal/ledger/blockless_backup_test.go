@@ -14,7 +14,7 @@ func TestBackupFromBeforeTheFirstBlockCatchesUp(t *testing.T) {
 		lagging := g.getOthers(g.waitForLeader())[0]
 		g.appendFences(1)
 		g.world.RunFor(time.Second)
-		if _, hasBlock := lagging.log.findLastBlock(lagging.log.last.index); hasBlock {
+		if _, hasBlock := lagging.log.FindLastBlock(lagging.log.GetLast().Index); hasBlock {
 			t.Fatal("the backup has a block")
 		}
 		g.closeReplicas(lagging)

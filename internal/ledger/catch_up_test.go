@@ -7,6 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/ledger/eventloop"
+	"github.com/fallowmere/hopgate/internal/ledger/group"
+	"github.com/fallowmere/hopgate/internal/ledger/snapshot"
+	"github.com/fallowmere/hopgate/internal/longtest"
 	"github.com/fallowmere/hopgate/internal/storage"
 	"github.com/fallowmere/hopgate/internal/storage/storagetest"
 )
@@ -54,7 +58,7 @@ func startDistantFollower(t *testing.T, seed uint64) *distantFollower {
 		} else if to == d.follower.name {
 			// The header is not scaled, so it is not counted.
 			size, now := max(len(frame)-130, 0), g.world.Elapsed()
-			if d.sentBytes += size; frame[0] == frameSnapshotChunk {
+			if d.sentBytes += size; frame[0] == group.FrameSnapshotChunk {
 				d.chunkCount, d.maxQueueDelay = d.chunkCount+1, max(d.maxQueueDelay, idleAt-now)
 			}
 			idleAt = max(idleAt, now) + time.Duration(size)*time.Second/time.Duration(d.bytesPerSecond)
@@ -70,21 +74,22 @@ func startDistantFollower(t *testing.T, seed uint64) *distantFollower {
 func (d *distantFollower) waitForOffset(offset uint64) {
 	d.t.Helper()
 	d.waitUntil("partial snapshot", 20*time.Second, func() bool {
-		return d.follower.download != nil && d.follower.download.offset >= offset
+		return d.follower.GetStatus().SnapshotBytes >= offset
 	})
 }
 
 func (d *distantFollower) waitForRelease() {
 	d.t.Helper()
 	for _, replica := range d.getOthers(d.follower) {
-		d.waitUntil("release of the log", downloadTimeout+10*time.Second, func() bool {
-			return !d.world.IsRunning(replica.name) || replica.findPeer(d.follower.name).catchUp == catchUp{} &&
-				replica.log.disk.GetSize(replica.log.baseIndex) <= 2*d.config.MaxLogBytes
+		d.waitUntil("release of the log", snapshot.DownloadTimeout+10*time.Second, func() bool {
+			return !d.world.IsRunning(replica.name) || !replica.uploader.IsRetaining(d.follower.group.Self) &&
+				replica.disk.Log().GetSize(replica.log.GetBaseIndex()) <= 2*d.config.MaxLogBytes
 		})
 	}
 }
 
 func TestDistantFollowerCatchesUpAtTheSpeedOfItsLink(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	faults := map[string]func(d *distantFollower){
 		"no fault": func(*distantFollower) {},
@@ -96,7 +101,7 @@ func TestDistantFollowerCatchesUpAtTheSpeedOfItsLink(t *testing.T) {
 			for _, offset := range []uint64{500, 1000, 1500} {
 				d.waitForOffset(offset * distantChunkBytes)
 				leader := d.waitForLeader()
-				d.world.Post(leader.name, func() { leader.runEvent(leader.handOverLeadership) })
+				d.world.Post(leader.name, func() { leader.env.RunEvent(leader.handOverLeadership) })
 				d.waitForSuccessor(leader, 5*time.Second)
 			}
 		},
@@ -113,7 +118,7 @@ func TestDistantFollowerCatchesUpAtTheSpeedOfItsLink(t *testing.T) {
 				injectFault(d)
 				d.waitUntil("recovery", time.Minute, func() bool { return d.follower.Peek() != nil })
 				utilization := float64(d.sentBytes) / (d.world.Elapsed() - startedAt).Seconds() / distantBytesPerSecond
-				if utilization < 0.8 || d.maxQueueDelay > 2*heartbeatInterval {
+				if utilization < 0.8 || d.maxQueueDelay > 2*group.HeartbeatInterval {
 					t.Errorf("the link's utilization is %.2f and its queue %s, expected at least 0.8 and at most 400ms",
 						utilization, d.maxQueueDelay)
 				}
@@ -130,17 +135,17 @@ func TestDistantFollowerCatchesUpAtTheSpeedOfItsLink(t *testing.T) {
 
 func (d *distantFollower) countSnapshotChunks() int {
 	_, reader, err := d.follower.disk.OpenSnapshot()
-	checkError(err)
-	chunks, _, err := readChunks(reader, 0, 0, 1<<20, distantChunkBytes)
-	checkError(err)
-	return len(chunks)
+	eventloop.CheckError(err)
+	stream, err := io.ReadAll(reader)
+	eventloop.CheckError(err)
+	return len(stream)/distantChunkBytes + 1
 }
 
 func TestSnapshotBuildsNoLongQueueOnASlowLink(t *testing.T) {
 	t.Parallel()
 	d := startDistantFollower(t, 1)
 	d.bytesPerSecond /= 5
-	if d.waitForOffset(200 * distantChunkBytes); d.maxQueueDelay > 2*heartbeatInterval {
+	if d.waitForOffset(200 * distantChunkBytes); d.maxQueueDelay > 2*group.HeartbeatInterval {
 		t.Fatalf("a chunk has waited for %s, expected at most 400ms", d.maxQueueDelay)
 	}
 }
@@ -160,7 +165,7 @@ func (d alteredDisk) OpenSnapshot() (storage.Position, io.ReadCloser, error) {
 	altered := d.Clone()
 	altered.State().Set([]byte("\x00altered"), []byte{1})
 	write, finish := altered.State().BeginCommit(d.State().GetPosition())
-	checkError(write())
+	eventloop.CheckError(write())
 	finish()
 	return altered.OpenSnapshot()
 }
@@ -169,7 +174,7 @@ func TestSuccessorWithAnotherStreamRestartsTheTransfer(t *testing.T) {
 	t.Parallel()
 	d := startDistantFollower(t, 1)
 	leader := d.waitForLeader()
-	leader.config.Disk = alteredDisk{leader.disk}
+	leader.openedDisk.Disk = alteredDisk{leader.disk}
 	d.waitForOffset(500 * distantChunkBytes)
 	d.world.Crash(leader.name)
 	d.waitUntil("recovery", time.Minute, func() bool { return d.follower.Peek() != nil })
@@ -178,12 +183,12 @@ func TestSuccessorWithAnotherStreamRestartsTheTransfer(t *testing.T) {
 	}
 }
 
-// An earlier release drops the chunks that arrive during a write.
+// Release 635ed7f drops the chunks that arrive during a write.
 func TestFollowerOfAnEarlierReleaseGetsOneChunkAtATime(t *testing.T) {
 	t.Parallel()
 	d := startDistantFollower(t, 1)
-	d.world.RunUntil(func() bool { return d.follower.self.incarnation != 0 }, time.Second)
-	d.follower.self.incarnation |= 2
+	d.world.RunUntil(func() bool { return d.follower.group.Self.Incarnation != 0 }, time.Second)
+	d.follower.group.Self.Incarnation |= 4
 	d.waitForOffset(100 * distantChunkBytes)
 	if d.chunkCount > 101 {
 		t.Fatalf("%d chunks were sent when 100 had arrived, expected at most 101", d.chunkCount)

@@ -9,6 +9,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/actor"
 	"github.com/fallowmere/hopgate/internal/ledger/clientwire"
 	"github.com/fallowmere/hopgate/internal/ledger/ledgerclient"
+	"github.com/fallowmere/hopgate/internal/ledger/subscription"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -70,7 +71,7 @@ func TestClientTimesOutAndBecomesSilent(t *testing.T) {
 	g.world.RunFor(time.Second)
 	g.world.Post("agent", func() { cancel() })
 	g.commitNext()
-	g.world.RunFor(2 * subscriptionLease)
+	g.world.RunFor(2 * subscription.Lease)
 	frames := g.countFrames()
 	g.world.RunFor(5 * time.Second)
 	if publicationCount != 2 || frames[byte(clientwire.KindSubscribe)]+frames[byte(clientwire.KindStatus)] != 0 {

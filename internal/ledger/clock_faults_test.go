@@ -3,11 +3,15 @@ package ledger
 import (
 	"testing"
 	"time"
+
+	"github.com/fallowmere/hopgate/internal/ledger/clock"
+	"github.com/fallowmere/hopgate/internal/ledger/eventloop"
+	"github.com/fallowmere/hopgate/internal/ledger/group"
 )
 
 // resumeSuspended resumes a paused replica whose monotonic clock has not counted the time since pausedAt.
 func (g *testGroup) resumeSuspended(replica *testReplica, pausedAt time.Duration) {
-	replica.env = suspendedEnvironment{Environment: replica.env, suspendedTime: g.world.Elapsed() - pausedAt}
+	replica.env.Environment = suspendedEnvironment{Environment: replica.env.Environment, suspendedTime: g.world.Elapsed() - pausedAt}
 	g.world.Resume(replica.name)
 }
 
@@ -59,10 +63,10 @@ func TestSlewOfTheLeadersClockNeedsNoOperator(t *testing.T) {
 		g.commitNext()
 		leader := g.waitForLeader()
 		const stepCount = 2000
-		step, env := []time.Duration{1, -1}[seed/5]*time.Millisecond, leader.env
+		step, env := []time.Duration{1, -1}[seed/5]*time.Millisecond, leader.env.Environment
 		for index := range time.Duration(stepCount + 1) {
 			g.setClocks((stepCount-index)*step, leader)
-			leader.env = suspendedEnvironment{Environment: env, suspendedTime: index * step}
+			leader.env.Environment = suspendedEnvironment{Environment: env, suspendedTime: index * step}
 			g.world.RunFor([]time.Duration{12, 300}[seed%2] * time.Millisecond)
 		}
 		g.checkOffsets(0, 0)
@@ -162,8 +166,8 @@ func TestSmallStepsDuringOutagesDoNotAccumulate(t *testing.T) {
 			g.commitNext()
 		}
 		last := g.blocks[len(g.blocks)-1]
-		if gain := last.time.Std().Sub(last.admission.admittedAt); gain.Abs() > maxClockStep {
-			t.Fatalf("block time has gained %s, expected at most %s", gain, maxClockStep)
+		if gain := last.time.Std().Sub(last.admission.admittedAt); gain.Abs() > clock.MaxClockStep {
+			t.Fatalf("block time has gained %s, expected at most %s", gain, clock.MaxClockStep)
 		}
 	})
 }
@@ -200,8 +204,8 @@ func TestFirstBlockAfterAcceptedStepHasItsSize(t *testing.T) {
 		g.checkOffsets(0, time.Hour)
 		leader, firstIndex := g.waitForLeader(), len(g.blocks)
 		if seed%2 == 0 {
-			leader.proposer.scheduler.RecordBlock(never/2, false) // no further block is due
-			g.world.After(2*heartbeatInterval, func() { g.world.PowerOff(leader.name) })
+			leader.proposer.scheduler.RecordBlock(eventloop.Never/2, false) // no further block is due
+			g.world.After(2*group.HeartbeatInterval, func() { g.world.PowerOff(leader.name) })
 		}
 		g.acceptClockOffset()
 		g.world.RunFor(3 * time.Second)
@@ -260,7 +264,7 @@ func TestLateFrameOfTheLeadersPreviousIncarnationKeepsTheTime(t *testing.T) {
 		g.world.RunFor(time.Second)
 		g.corruptDisk(leader)
 		g.waitUntil("frame of the new incarnation", time.Second, func() bool {
-			return follower.members[leader.self.index].incarnation == leader.self.incarnation
+			return follower.group.Members[leader.group.Self.Index].Incarnation == leader.group.Self.Incarnation
 		})
 		g.world.Post(follower.name, func() { follower.Receive(leader.name, lateFrame) })
 		g.world.RunFor(time.Millisecond)
@@ -270,5 +274,27 @@ func TestLateFrameOfTheLeadersPreviousIncarnationKeepsTheTime(t *testing.T) {
 		}
 		g.world.Filter = nil
 		g.checkOffsets(0, -4*time.Second)
+	})
+}
+
+// Followers exchange no frames, so the first ones after a leader's failure still show a follower's earlier suspension.
+func TestEarlierSuspensionOfTheNextLeaderPermitsNoStep(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		const step = 4 * time.Second
+		g := newTestGroup(t, seed, 5, nil)
+		g.commitNext()
+		leader := g.waitForLeader()
+		successor, pausedAt := g.replicas[(leader.group.Self.Index+1)%len(g.replicas)], g.world.Elapsed()
+		g.world.Pause(successor.name)
+		g.world.RunFor(2 * step)
+		g.resumeSuspended(successor, pausedAt)
+		g.world.RunFor(10 * time.Second)
+		g.setClocks(step, g.replicas...)
+		g.checkOffsets(0, step)
+		g.world.Crash(leader.name)
+		if g.waitForSuccessor(leader, 3*time.Second) != successor {
+			t.Fatal("another replica leads, so the suspension had no effect")
+		}
+		g.checkOffsets(0, step)
 	})
 }

@@ -3,6 +3,8 @@ package ledger
 import (
 	"testing"
 	"time"
+
+	"github.com/fallowmere/hopgate/internal/longtest"
 )
 
 // moveTimeBack makes the ledger follow two backward steps, and then corrects the clocks in one step, which the
@@ -63,6 +65,7 @@ func TestSavedTimeFromBeforeBackwardStepsAllowsNoForwardStep(t *testing.T) {
 
 // The followers' monotonic clocks gain on the leader's, so the saved times of their start appear to be ahead.
 func TestOldSampleOfTheLedgerTimeAllowsNoForwardStep(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runSeeds(t, 4, func(t *testing.T, seed uint64) {
 		g := newTestGroup(t, seed, 4+int(seed%4), nil)
 		g.commitNext()
@@ -72,12 +75,12 @@ func TestOldSampleOfTheLedgerTimeAllowsNoForwardStep(t *testing.T) {
 		leader := g.waitForLeader()
 		for range 100 { // 500 ms at 167 parts per million
 			for _, follower := range g.getOthers(leader) {
-				env, isWrapped := follower.env.(suspendedEnvironment)
+				env, isWrapped := follower.env.Environment.(suspendedEnvironment)
 				if !isWrapped {
-					env.Environment = follower.env
+					env.Environment = follower.env.Environment
 				}
 				env.suspendedTime -= 5 * time.Millisecond
-				follower.env = env
+				follower.env.Environment = env
 			}
 			g.world.RunFor(30 * time.Second)
 		}

@@ -29,7 +29,7 @@ func TestSlewOfMostClocksIsReportedAsAStep(t *testing.T) {
 	g.commitNext()
 	var offset time.Duration
 	for _, replica := range g.replicas {
-		replica.env = newSlewedEnvironment(replica.env, &offset)
+		replica.env.Environment = newSlewedEnvironment(replica.env.Environment, &offset)
 	}
 	for range stepCount {
 		offset += step

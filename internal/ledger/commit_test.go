@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/fallowmere/hopgate/internal/ledger/raftlog"
 )
 
 func TestMembersCommitTheSameLoadAtDifferentEntries(t *testing.T) {
@@ -19,7 +21,8 @@ func TestMembersCommitTheSameLoadAtDifferentEntries(t *testing.T) {
 		g.world.RunFor(200 * time.Millisecond)
 		for _, replica := range g.replicas {
 			if replica.counters.StateCommits == 1 {
-				members[replica.committer.index] = replica.self.name
+				index, _ := replica.committer.GetNewest()
+				members[index] = replica.group.Self.Name
 			}
 		}
 	}
@@ -33,8 +36,8 @@ func TestFollowerDropsAppliedEntriesFromMemory(t *testing.T) {
 		g.expectCode(g.submit(leader, fmt.Sprint(index, strings.Repeat("x", transactionSize))), "")
 	}
 	for _, replica := range g.replicas {
-		if isTrimmed := replica.log.tailBytes <= maxFollowerTailBytes; isTrimmed == (replica == leader) {
-			t.Errorf("%s holds %d bytes of entries, and the leader is %s", replica.name, replica.log.tailBytes, leader.name)
+		if isTrimmed := replica.log.GetTailBytes() <= raftlog.MaxFollowerTailBytes; isTrimmed == (replica == leader) {
+			t.Errorf("%s holds %d bytes of entries, and the leader is %s", replica.name, replica.log.GetTailBytes(), leader.name)
 		}
 	}
 }
@@ -44,11 +47,11 @@ func TestEntriesThatCommitLateAreNotReadFromTheDisk(t *testing.T) {
 	g := newTestGroup(t, 1, 4, nil)
 	g.checkConvergence()
 	leader, readBytes := g.waitForLeader(), 0
-	leader.log.disk = countingLog{leader.log.disk, &readBytes}
+	leader.logReadBytes = &readBytes
 	for _, follower := range g.getOthers(leader) {
 		g.world.SetLinkDelay(follower.name, leader.name, 300*time.Millisecond)
 	}
-	for index := range maxTailBytes/transactionSize + 8 {
+	for index := range raftlog.MaxTailBytes/transactionSize + 8 {
 		g.submit(leader, fmt.Sprint(index, strings.Repeat("x", transactionSize)))
 	}
 	g.checkConvergence()

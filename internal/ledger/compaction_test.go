@@ -45,7 +45,7 @@ func TestLogIsCompactedByTheCommitThatUnpinsIt(t *testing.T) {
 	isPinned = false
 	g.commitNext()
 	g.world.RunFor(3 * time.Second)
-	if base, _ := follower.disk.Log().GetBase(); base == 0 || base != follower.log.baseIndex {
-		t.Fatalf("the disk's base is %d, expected the replica's base %d and above 0", base, follower.log.baseIndex)
+	if base, _ := follower.disk.Log().GetBase(); base == 0 || base != follower.log.GetBaseIndex() {
+		t.Fatalf("the disk's base is %d, expected the replica's base %d and above 0", base, follower.log.GetBaseIndex())
 	}
 }

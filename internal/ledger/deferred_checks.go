@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/ledger/raftlog"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/signature"
@@ -11,7 +12,7 @@ import (
 
 // Signatures would be the largest part of a hub's admissions, and nothing observes a transaction before its entry is in
 // the log. So a leader verifies its agents' transactions together, before it replicates them. An agent that has
-// submitted an invalid signature is verified at once from then on. journal/deferred-checks.md has the measurements.
+// submitted an invalid signature is verified at once from then on. journal/decisions/deferred-checks.md has the measurements.
 const (
 	// A batch is offloaded at maxDeferredCount transactions, or at minOffloadedCount within deferredCheckLead of
 	// its entry's deadline. What remains at the deadline is verified by the event loop.
@@ -81,7 +82,7 @@ func (p *proposer) offloadChecks(entryDeadline time.Duration) {
 	}
 	groups, endCount := checks.listSignatures(), checks.finishedCount+count
 	checks.offloaded = &groups
-	r.offload(func() { r.config.Verifier.RememberValid(groups) }, func() {
+	r.env.OffloadJob(func() { r.config.Verifier.RememberValid(groups) }, func() {
 		if checks.offloaded == &groups {
 			checks.offloaded = nil
 			if !p.finishChecks(max(endCount-checks.finishedCount, 0)) {
@@ -131,8 +132,8 @@ func (p *proposer) dropInvalidTransactions() {
 			}
 			p.checks.invalid = slices.Delete(p.checks.invalid, index, index+1)
 			block.Transactions = slices.Delete(block.Transactions, position, position+1)
-			proposed.removeTransaction(position, getEncodedSize(data))
-			p.uncommittedBytes -= getEncodedSize(data)
+			proposed.removeTransaction(position, raftlog.GetEncodedSize(data))
+			p.uncommittedBytes -= raftlog.GetEncodedSize(data)
 		}
 	}
 }

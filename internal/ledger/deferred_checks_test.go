@@ -35,7 +35,7 @@ func newDeferringLeader(t *testing.T, seed uint64) (*testGroup, *testReplica) {
 
 // offerAsAgents offers transactions in one event, each from an agent of its own, and counts their refusals.
 func offerAsAgents(leader *testReplica, transactions []string, refusalCounts map[string]int) {
-	leader.runEvent(func() {
+	leader.env.RunEvent(func() {
 		for _, transaction := range transactions {
 			leader.proposer.offerTransaction(submission{
 				transaction: []byte(transaction), agent: transaction, refuse: func(*ir.Error) { refusalCounts[transaction]++ },
@@ -94,7 +94,7 @@ func TestOffloadedChecksMayOutliveTheirProposer(t *testing.T) {
 	g.world.Post(leader.name, func() {
 		offerAsAgents(leader, transactions, map[string]int{})
 		wasOffloaded := leader.proposer.checks.offloaded != nil
-		if leader.runEvent(leader.stopProposer); !wasOffloaded || !leader.proposer.isActive {
+		if leader.env.RunEvent(leader.stopProposer); !wasOffloaded || !leader.proposer.isActive {
 			t.Errorf("wasOffloaded=%t and isActive=%t, expected both", wasOffloaded, leader.proposer.isActive)
 		}
 	})

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/ledger/recovery"
 	"github.com/fallowmere/hopgate/internal/storage/storagetest"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -34,7 +35,7 @@ func (g *testGroup) expectDisputed(replicas ...*testReplica) {
 	g.t.Helper()
 	statement := encodeStatement(1)
 	for _, replica := range replicas {
-		if status := replica.GetStatus(); status.RecoveryWait != WaitAgreement || status.Digests.DisputedHeight == 0 {
+		if status := replica.GetStatus(); status.RecoveryWait != recovery.WaitAgreement || status.Digests.DisputedHeight == 0 {
 			g.t.Fatalf("%s has the status %+v, expected a dispute", replica.name, status)
 		}
 	}
@@ -100,7 +101,7 @@ func TestRestartDoesNotEndADispute(t *testing.T) {
 		for _, replica := range replicas {
 			// The replica hears only the leader, which may have its state.
 			g.world.Filter = func(from, to string, _ []byte) bool {
-				return to != replica.name || g.findByName(from).leader == g.findByName(from).self
+				return to != replica.name || g.findByName(from).node.GetLeader() == g.findByName(from).group.Self
 			}
 			g.start(replica)
 			g.expectNoService(3*time.Second, replicas...)
@@ -183,8 +184,8 @@ func TestLaggingReplicasCauseNoDispute(t *testing.T) {
 		stopLoad()
 		g.checkConvergence()
 		for _, replica := range replicas {
-			if replica.dispute.height != 0 {
-				t.Fatalf("%s has a dispute at height %d", replica.name, replica.dispute.height)
+			if replica.digests.GetLastDisputedHeight() != 0 {
+				t.Fatalf("%s has a dispute at height %d", replica.name, replica.digests.GetLastDisputedHeight())
 			}
 		}
 	})

@@ -2,7 +2,7 @@ package ledger
 
 import "time"
 
-// DiskStatus tells an operator whether a replica started on an empty or an old disk. Recovery does not use it.
+// DiskStatus tells an operator whether a replica started on an empty or an old disk. recovery.Recovery does not use it.
 type DiskStatus struct {
 	// WasEmpty is set if this incarnation found neither a term nor the genesis mark.
 	WasEmpty bool
@@ -17,15 +17,21 @@ type DiskStatus struct {
 
 // GetDiskStatus returns the replica's DiskStatus.
 func (r *Replica) GetDiskStatus() DiskStatus {
-	status := r.recovery.diskAtStart
-	status.AcknowledgedIndices = map[string]uint64{}
-	for _, peer := range r.peers {
-		if peer.indexBeforeRestart > 0 {
-			status.AcknowledgedIndices[peer.name] = peer.indexBeforeRestart
+	status := DiskStatus{AcknowledgedIndices: map[string]uint64{}, OldestJobAge: r.env.GetOldestDiskJobAge()}
+	status.WasEmpty, status.StartIndex = r.recovery.GetDiskAtStart()
+	for _, peer := range r.group.Peers {
+		if r.indicesBeforeRestart[peer.Index] > 0 {
+			status.AcknowledgedIndices[peer.Name] = r.indicesBeforeRestart[peer.Index]
 		}
 	}
-	if len(r.diskJobStarts) > 0 {
-		status.OldestJobAge = r.env.Elapsed() - r.diskJobStarts[0]
-	}
 	return status
+}
+
+// HasOriginalDisk reports whether the replica's disk certainly counts as an original in a poll.
+func (r *Replica) HasOriginalDisk() bool { return r.recovery.HasOriginalDisk() }
+
+// AcceptFirstStart makes the replica a member of a new ledger if token is its Status.FirstStartToken. The caller must
+// have read token before the ledger's first start.
+func (r *Replica) AcceptFirstStart(token uint64) {
+	r.env.RunEvent(func() { r.recovery.AcceptFirstStart(token) })
 }

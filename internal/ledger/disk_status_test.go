@@ -12,7 +12,7 @@ func TestStalledLogWritesShowInTheStatus(t *testing.T) {
 	g.commitNext()
 	for _, replica := range g.replicas {
 		if replica != leader {
-			replica.env = &stalledEnvironment{Environment: replica.env, isStalled: true}
+			replica.env.Environment = &stalledEnvironment{Environment: replica.env.Environment, isStalled: true}
 		}
 	}
 	g.submitNext(leader)

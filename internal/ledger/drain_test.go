@@ -19,7 +19,7 @@ func TestDrainedMembersLoseTheLeadershipAndDoNotGetItBack(t *testing.T) {
 	runSeeds(t, 4, func(t *testing.T, seed uint64) {
 		var drained []*testReplica
 		g, leader := startDrainableGroup(t, seed, &drained)
-		next := g.replicas[(leader.self.index+1)%len(g.replicas)]
+		next := g.replicas[(leader.group.Self.Index+1)%len(g.replicas)]
 		drained = []*testReplica{leader, next}
 		g.waitUntil("a leader that is not drained", 2*time.Second, func() bool {
 			return g.findLeader() != nil && !slices.Contains(drained, g.findLeader())
@@ -27,9 +27,9 @@ func TestDrainedMembersLoseTheLeadershipAndDoNotGetItBack(t *testing.T) {
 		// Only the drained machines have idle CPU.
 		g.world.RunFor(time.Minute) // The balancer regains a move.
 		g.setLoad(saturatedLoad, g.getOthers(drained...)...)
-		term := g.findLeader().hardState.Term
-		if g.world.RunFor(time.Minute); g.findLeader().hardState.Term != term {
-			t.Fatalf("%s leads term %d, expected no change from term %d", g.findLeader().name, g.findLeader().hardState.Term, term)
+		term := g.findLeader().node.GetTerm()
+		if g.world.RunFor(time.Minute); g.findLeader().node.GetTerm() != term {
+			t.Fatalf("%s leads term %d, expected no change from term %d", g.findLeader().name, g.findLeader().node.GetTerm(), term)
 		}
 		saturated := g.findLeader()
 		drained = nil

@@ -2,38 +2,22 @@ package ledger
 
 import (
 	"fmt"
-	"reflect"
 	"testing"
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/ledger/certify"
+	"github.com/fallowmere/hopgate/internal/ledger/consensus"
+	"github.com/fallowmere/hopgate/internal/ledger/eventloop"
+	"github.com/fallowmere/hopgate/internal/ledger/group"
+	"github.com/fallowmere/hopgate/internal/ledger/raftlog"
+	"github.com/fallowmere/hopgate/internal/ledger/reads"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 )
 
-func TestEntryKeepsItsBlocks(t *testing.T) {
-	expected := []statemachine.Block{
-		{Height: 5, Time: 100, Transactions: [][]byte{{1}, {2, 3}}},
-		{Height: 6, Time: 100, Transactions: [][]byte{}, ClockStep: 70},
-		{Height: 7, Time: 130, Transactions: [][]byte{{4}}, IsInterim: true},
-	}
-	blocks, _, err := decodeEntry(4, encodeEntry(expected, nil))
-	if err != nil || !reflect.DeepEqual(blocks, expected) {
-		t.Fatalf("decoded %+v with error %v, expected %+v", blocks, err, expected)
-	}
-	for name, data := range map[string][]byte{
-		"too many blocks":               encodeEntry(make([]statemachine.Block, maxEntryBlockCount+1), nil),
-		"no block":                      encodeEntry(nil, nil),
-		"two values of PrecedesService": encodeEntry([]statemachine.Block{{PrecedesService: true}, {}}, nil),
-	} {
-		if _, _, err := decodeEntry(0, data); err == nil {
-			t.Errorf("an entry with %s is accepted", name)
-		}
-	}
-}
-
 // listEntries returns the blocks of each entry in the log of replica, which must not be compacted.
 func (g *testGroup) listEntries(replica *testReplica) (entries [][]statemachine.Block) {
-	checkError(ScanEntries(replica.disk.Log(), func(blocks []statemachine.Block) bool {
+	eventloop.CheckError(raftlog.ScanEntries(replica.disk.Log(), func(blocks []statemachine.Block) bool {
 		entries = append(entries, blocks)
 		return true
 	}))
@@ -47,13 +31,13 @@ func TestEntriesHaveTheOldFormatUntilRulesV4AreApplied(t *testing.T) {
 	leader := g.waitForLeader()
 	g.startLoad(20 * time.Millisecond)
 	g.repeat(30*time.Millisecond, func() { g.submit(leader, fmt.Sprint("claim ", g.world.Elapsed())) })
-	g.waitUntil("activation", 5*time.Second, func() bool { return leader.applied.height >= g.rulesV4Height })
-	for index := uint64(1); index <= leader.log.last.index; index++ {
-		if data := leader.log.readEntry(index).GetData(); len(data) > 0 && data[0] != singleBlockFormat {
-			t.Fatalf("entry %d has format %d before the activation, expected %d", index, data[0], singleBlockFormat)
+	g.waitUntil("activation", 5*time.Second, func() bool { return leader.applied.Height >= g.rulesV4Height })
+	for index := uint64(1); index <= leader.log.GetLast().Index; index++ {
+		if data := leader.log.ReadEntry(index).GetData(); len(data) > 0 && data[0] != raftlog.SingleBlockFormat {
+			t.Fatalf("entry %d has format %d before the activation, expected %d", index, data[0], raftlog.SingleBlockFormat)
 		}
 	}
-	g.waitUntil("entry of several blocks", 5*time.Second, func() bool { return leader.applied.partialBlockCount > 1 })
+	g.waitUntil("entry of several blocks", 5*time.Second, func() bool { return leader.applied.PartialBlockCount > 1 })
 }
 
 func TestWorkOfAnEntryIsBounded(t *testing.T) {
@@ -94,7 +78,7 @@ func newGroupWithLongEntries(t *testing.T, seed uint64) (g *testGroup, stopLoad 
 
 func (g *testGroup) waitInsideEntry(replica *testReplica) {
 	g.t.Helper()
-	g.waitUntil("partly applied entry", 20*time.Second, func() bool { return replica.applied.partialBlockCount > 8 })
+	g.waitUntil("partly applied entry", 20*time.Second, func() bool { return replica.applied.PartialBlockCount > 8 })
 }
 
 // In even seeds a follower ends, and in seeds above 2 it ends by Close instead of a crash.
@@ -107,8 +91,8 @@ func TestRestartInsideAnEntryAppliesEachBlockOnce(t *testing.T) {
 		}
 		g.world.RunFor(5 * time.Second)
 		g.waitInsideEntry(restarted)
-		if stored := restarted.disk.State().GetPosition().Index; stored+1 < restarted.applied.index {
-			t.Fatalf("the stored state is at index %d, expected at least %d", stored, restarted.applied.index-1)
+		if stored := restarted.disk.State().GetPosition().Index; stored+1 < restarted.applied.Index {
+			t.Fatalf("the stored state is at index %d, expected at least %d", stored, restarted.applied.Index-1)
 		}
 		if seed > 2 {
 			g.closeReplicas(restarted)
@@ -124,7 +108,8 @@ func TestCloseAfterAPauseCommitsEveryAppliedBlock(t *testing.T) {
 	t.Parallel()
 	g, stopLoad := newGroupWithLongEntries(t, 1)
 	follower := g.getOthers(g.waitForLeader())[0]
-	follower.config.CommitInterval = time.Hour
+	g.config.CommitInterval = time.Hour
+	g.start(follower)
 	g.world.RunFor(5 * time.Second)
 	g.waitInsideEntry(follower)
 	isPaused := false
@@ -132,9 +117,9 @@ func TestCloseAfterAPauseCommitsEveryAppliedBlock(t *testing.T) {
 	g.waitUntil("pause", maxEntrySpan+maxApplyDelay, func() bool { return isPaused })
 	g.world.RunFor(500 * time.Millisecond)
 	g.closeReplicas(follower)
-	stored, err := decodeAppliedState(follower.disk.State().GetPosition())
-	if err != nil || stored.height != follower.applied.height {
-		t.Fatalf("the stored height is %d with error %v, expected %d", stored.height, err, follower.applied.height)
+	stored, err := raftlog.DecodeApplied(follower.disk.State().GetPosition())
+	if err != nil || stored.Height != follower.applied.Height {
+		t.Fatalf("the stored height is %d with error %v, expected %d", stored.Height, err, follower.applied.Height)
 	}
 	g.start(follower)
 	stopLoad()
@@ -143,8 +128,10 @@ func TestCloseAfterAPauseCommitsEveryAppliedBlock(t *testing.T) {
 
 // An entry without blocks has no time of finality, so it must not set the timer of the interim block before it.
 func TestSignerSleepsUntilItsNextRegularBlock(t *testing.T) {
-	r := &Replica{self: &member{}}
-	r.certifier.isSignerRequested = true
+	r := &Replica{}
+	r.node = consensus.New(nil, &group.Group{Self: &group.Member{}}, nil, consensus.Config{}, consensus.Listener{})
+	r.certifier, r.reads = &certify.Certifier{}, &reads.Barriers{}
+	r.certifier.SetSignerRequested(true)
 	r.pipeline.blocks = []*pendingBlock{
 		{block: statemachine.Block{Height: 1, IsInterim: true}, finalAt: time.Second},
 		{},
@@ -196,14 +183,14 @@ func TestNewLeaderScansTheRestOfAPartlyAppliedEntry(t *testing.T) {
 	runSeeds(t, 4, func(t *testing.T, seed uint64) {
 		g, stopLoad := newGroupWithLongEntries(t, seed)
 		previous := g.waitForLeader()
-		g.waitUntil("first block of an entry", 20*time.Second, func() bool { return previous.applied.partialBlockCount == 6 })
+		g.waitUntil("first block of an entry", 20*time.Second, func() bool { return previous.applied.PartialBlockCount == 6 })
 		g.world.Post(previous.name, previous.Close)
 		g.waitUntil("successor", time.Second, func() bool { return g.findLeader() != nil && g.findLeader() != previous })
 		leader := g.findLeader()
 		machine := leader.machine.(*testMachine)
-		if leader.applied.partialBlockCount == 0 || machine.admittedHeight != leader.pipeline.deliveredHeight {
+		if leader.applied.PartialBlockCount == 0 || machine.admittedHeight != leader.pipeline.deliveredHeight {
 			t.Fatalf("with %d applied blocks of an entry the scan ends at height %d, expected some and %d",
-				leader.applied.partialBlockCount, machine.admittedHeight, leader.pipeline.deliveredHeight)
+				leader.applied.PartialBlockCount, machine.admittedHeight, leader.pipeline.deliveredHeight)
 		}
 		if blocks := leader.pipeline.blocks; leader.proposer.lastBlockTime != blocks[len(blocks)-2].block.Time {
 			t.Fatalf("lastBlockTime is %d, expected %d", leader.proposer.lastBlockTime, blocks[len(blocks)-2].block.Time)
@@ -221,9 +208,9 @@ func TestSnapshotMustIncludeTheLastBlockOfTheLastCommittedEntry(t *testing.T) {
 	g.waitInsideEntry(leader)
 	span := leader.termSpans[0]
 	for _, missingCount := range []uint64{0, 1} {
-		span.lastHeight = leader.pipeline.deliveredHeight - missingCount
-		if actual := leader.isIncludedInSnapshot(termSpans{span}); actual != (missingCount == 0) {
-			t.Errorf("isIncludedInSnapshot is %t with %d missing blocks", actual, missingCount)
+		span.LastHeight = leader.pipeline.deliveredHeight - missingCount
+		if actual := !leader.matcher.MayLoseBlocks(group.LeaderIdentity{}, leader.termSpans, raftlog.TermSpans{span}); actual != (missingCount == 0) {
+			t.Errorf("the snapshot counts as complete: %t with %d missing blocks", actual, missingCount)
 		}
 	}
 }
@@ -232,11 +219,42 @@ func TestSnapshotMustIncludeTheLastBlockOfTheLastCommittedEntry(t *testing.T) {
 func TestLeaseReadWaitsForAnEntryWhoseFirstBlockIsDue(t *testing.T) {
 	r := &Replica{}
 	for _, finalAt := range []time.Duration{10, 20} {
-		r.proposer.proposals = append(r.proposer.proposals, proposal{position: logPosition{term: 1, index: 7}, finalAt: finalAt})
+		r.proposer.proposals = append(r.proposer.proposals, proposal{position: raftlog.Position{Term: 1, Index: 7}, finalAt: finalAt})
 	}
 	for readTime, expected := range map[time.Duration]uint64{5: 6, 15: 7} {
 		if actual := r.getLastDueIndex(readTime); actual != expected {
 			t.Errorf("the last due index at %d is %d, expected %d", readTime, actual, expected)
+		}
+	}
+}
+
+func TestBusyLogWithLongTicksHasFewEntriesAndIsSteady(t *testing.T) {
+	t.Parallel()
+	g := newTestGroup(t, 1, 4, func(config *Config) {
+		config.FinalityDelay, config.BlockInterval, config.BusyLogRate = 2*ir.Second, 280, 100
+	})
+	leader := g.waitForLeader()
+	g.startLoad(20 * time.Millisecond)
+	g.repeat(50*time.Millisecond, func() { g.submit(leader, fmt.Sprint("claim ", g.world.Elapsed())) })
+	g.waitUntil("steady log", 2*consensus.MinSteadyDuration, leader.node.IsLogSteady)
+	const expectedCount = 20
+	firstIndex, firstHeight := leader.log.GetLast().Index, leader.applied.Height
+	g.world.RunFor(expectedCount * minEntryGap)
+	entryCount, blockCount := leader.log.GetLast().Index-firstIndex, leader.applied.Height-firstHeight
+	if entryCount > expectedCount || blockCount < 2*expectedCount || !leader.node.IsLogSteady() {
+		t.Fatalf("%d entries have %d blocks and IsLogSteady is %t, expected at most %d, at least %d and true",
+			entryCount, blockCount, leader.node.IsLogSteady(), expectedCount, 2*expectedCount)
+	}
+}
+
+func TestOnlyALongFinalityDelayPostponesAnEntry(t *testing.T) {
+	const replicatedAt, closeAt = time.Second, time.Second + 50*time.Millisecond
+	for finalityDelay, expected := range map[ir.Duration]time.Duration{450: closeAt, 779: closeAt, 780: replicatedAt + minEntryGap} {
+		config := Config{FinalityDelay: finalityDelay}
+		config.setDefaults()
+		entry := newOpenEntry(replicatedAt, config.EntrySpan)
+		if actual := entry.getDeadline(closeAt, 0); actual != expected {
+			t.Errorf("with a finality delay of %d ms the entry is due at %s, expected %s", finalityDelay, actual, expected)
 		}
 	}
 }

@@ -2,10 +2,12 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/ledger/election"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -51,6 +53,36 @@ func TestBusyLedgerAndItsAgentsReplaceAHungLeaderInHalfASecond(t *testing.T) {
 	})
 }
 
+func TestOnlyTheNextLeaderOfABusyLedgerStaysConnectedToItsAgents(t *testing.T) {
+	g := newTestGroup(t, 1, 5, useLowBusyRate)
+	agent, leader := g.startAgent(), g.waitForLeader()
+	g.subscribe(agent)
+	listFollowersThatSend := func() (names []string) {
+		g.world.Filter = func(from, to string, _ []byte) bool {
+			if to == "agent" && from != leader.name && !slices.Contains(names, from) {
+				names = append(names, from)
+			}
+			return true
+		}
+		g.world.RunFor(6 * time.Second)
+		g.world.Filter = nil
+		return names
+	}
+	stopLoad := g.startLoad(20 * time.Millisecond)
+	g.world.RunFor(12 * time.Second)
+	if names := listFollowersThatSend(); len(names) > 0 {
+		t.Errorf("%v send to the agent of a ledger that is not busy, expected none", names)
+	}
+	stopLoad()
+	defer g.startBusyLoad()()
+	g.world.RunFor(14 * time.Second)
+	names := listFollowersThatSend()
+	g.world.Pause(leader.name)
+	if expected := getNames(g.waitForSuccessor(leader, time.Second)); !slices.Equal(names, expected) {
+		t.Errorf("%v have sent to the agent, expected %v", names, expected)
+	}
+}
+
 func TestSuccessorOfAHungLeaderWithWorkTellsTheAgentsAtOnce(t *testing.T) {
 	runSeeds(t, 8, func(t *testing.T, seed uint64) {
 		g := newTestGroup(t, seed, 4+int(seed%4), nil)
@@ -70,10 +102,10 @@ func TestOnlyASteadyLogShortensTheElectionTimeout(t *testing.T) {
 	runSeeds(t, 8, func(t *testing.T, seed uint64) {
 		g := newTestGroup(t, seed, 5, useLowBusyRate)
 		leader := g.waitForLeader()
-		term := leader.hardState.Term
+		term := leader.node.GetTerm()
 		pauseAfterAppend := func(duration time.Duration) {
-			lastIndex := leader.log.last.index
-			g.waitUntil("append", time.Second, func() bool { return leader.log.last.index > lastIndex })
+			lastIndex := leader.log.GetLast().Index
+			g.waitUntil("append", time.Second, func() bool { return leader.log.GetLast().Index > lastIndex })
 			g.world.Pause(leader.name)
 			g.world.RunFor(duration)
 			g.world.Resume(leader.name)
@@ -91,8 +123,8 @@ func TestOnlyASteadyLogShortensTheElectionTimeout(t *testing.T) {
 		}
 		g.world.RunFor(12*time.Second + time.Duration(seed)*37*time.Millisecond)
 		stopLoad()
-		if g.world.RunFor(2 * time.Second); g.findLeader() != leader || leader.hardState.Term != term {
-			t.Fatalf("the term has changed from %d to %d", term, leader.hardState.Term)
+		if g.world.RunFor(2 * time.Second); g.findLeader() != leader || leader.node.GetTerm() != term {
+			t.Fatalf("the term has changed from %d to %d", term, leader.node.GetTerm())
 		}
 	})
 }
@@ -103,8 +135,8 @@ func TestFollowersThatStallThemselvesKeepTheLongTimeout(t *testing.T) {
 		leader := g.waitForLeader()
 		defer g.startBusyLoad()()
 		g.world.RunFor(12 * time.Second)
-		term, lastIndex := leader.hardState.Term, leader.log.last.index
-		g.waitUntil("append", time.Second, func() bool { return leader.log.last.index > lastIndex })
+		term, lastIndex := leader.node.GetTerm(), leader.log.GetLast().Index
+		g.waitUntil("append", time.Second, func() bool { return leader.log.GetLast().Index > lastIndex })
 		g.world.RunFor(2 * time.Millisecond)
 		for _, replica := range g.replicas {
 			g.world.Pause(replica.name)
@@ -115,8 +147,8 @@ func TestFollowersThatStallThemselvesKeepTheLongTimeout(t *testing.T) {
 		}
 		g.world.RunFor(40 * time.Millisecond)
 		g.world.Resume(leader.name)
-		if g.world.RunFor(2 * time.Second); leader.hardState.Term != term {
-			t.Fatalf("the term has changed from %d to %d", term, leader.hardState.Term)
+		if g.world.RunFor(2 * time.Second); leader.node.GetTerm() != term {
+			t.Fatalf("the term has changed from %d to %d", term, leader.node.GetTerm())
 		}
 	})
 }
@@ -144,12 +176,12 @@ func TestLeaderThatRunsATenthOfTheTimeHandsOver(t *testing.T) {
 
 func TestLedgerWhoseMembersAreAllShortOfCPUSeldomHandsOver(t *testing.T) {
 	g := newTestGroup(t, 1, 4, nil)
-	term := g.waitForLeader().hardState.Term
+	term := g.waitForLeader().node.GetTerm()
 	for _, replica := range g.replicas {
 		defer g.stopIntermittently(replica)()
 	}
-	g.world.RunFor(lateHandoverInterval)
-	if changeCount := g.waitForLeader().hardState.Term - term; changeCount > uint64(len(g.replicas)) {
+	g.world.RunFor(election.LateHandoverInterval)
+	if changeCount := g.waitForLeader().node.GetTerm() - term; changeCount > uint64(len(g.replicas)) {
 		t.Fatalf("the leader has changed %d times, expected at most once per member", changeCount)
 	}
 }
@@ -164,13 +196,13 @@ func TestBurstDoesNotMakeASlowlyGrowingLogSteady(t *testing.T) {
 			g.submit(leader, fmt.Sprint("burst ", index, strings.Repeat(" ", 1000)))
 		}
 		g.world.RunFor(time.Second)
-		term, lastIndex := leader.hardState.Term, leader.log.last.index
-		g.waitUntil("append", time.Second, func() bool { return leader.log.last.index > lastIndex })
+		term, lastIndex := leader.node.GetTerm(), leader.log.GetLast().Index
+		g.waitUntil("append", time.Second, func() bool { return leader.log.GetLast().Index > lastIndex })
 		g.world.Pause(leader.name)
 		g.world.RunFor(650 * time.Millisecond)
 		g.world.Resume(leader.name)
-		if g.world.RunFor(2 * time.Second); leader.hardState.Term != term {
-			t.Fatalf("the term has changed from %d to %d", term, leader.hardState.Term)
+		if g.world.RunFor(2 * time.Second); leader.node.GetTerm() != term {
+			t.Fatalf("the term has changed from %d to %d", term, leader.node.GetTerm())
 		}
 	})
 }

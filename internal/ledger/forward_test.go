@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/ledger/subscription"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -39,11 +40,11 @@ func TestAgentReachesLeaderThroughFollower(t *testing.T) {
 		if seed%3 != 1 {
 			g.world.Block(leader.name, "agent")
 		}
-		g.world.RunFor(subscriptionLease + 3*time.Second)
+		g.world.RunFor(subscription.Lease + 3*time.Second)
 		checkRoute("after the partition", "agent")
 		g.world.RunFor(20 * time.Second)
 		checkRoute("after the release of idle connections", "agent")
-		g.world.PowerOff(leader.subscribers[0].proxy.name)
+		g.world.PowerOff(leader.subscribers.ListRoutes()[0].Proxy.Name)
 		g.world.RunFor(3 * time.Second)
 		checkRoute("after the loss of the proxy", "agent")
 		g.world.Heal()

@@ -10,14 +10,16 @@ type submission struct {
 	refuse      func(*ir.Error)
 }
 
-// heldTransactions has, in order, the submissions that a leader cannot admit for a moment: during its admissionScan or
+// heldTransactions has, in order, the submissions that a leader cannot admit for a moment: during its admissionscan.Scan or
 // a handover. A refusal would make their submitters back off.
 type heldTransactions struct {
 	submissions []submission
 	byteCount   int
 }
 
-func (p *proposer) isHolding() bool { return p.scan.isRunning() || p.handover.successor != nil }
+func (p *proposer) isHolding() bool {
+	return p.isActive && p.replica.scan.IsRunning() || p.handover.successor != nil
+}
 
 // offerTransaction admits, refuses or holds a submission.
 func (p *proposer) offerTransaction(offered submission) {

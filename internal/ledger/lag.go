@@ -13,15 +13,15 @@ const maxNormalCommitDuration = 500 * time.Millisecond
 
 // GetLags returns how late a leader commits and applies blocks.
 func (r *Replica) GetLags() (commit, apply statemachine.Lag) {
-	now, applyDelay := r.getQuorumTime(), r.getLocalApplyLag()
+	now, applyDelay := r.clock.GetQuorumTime(), r.getLocalApplyLag()
 	slack := max(r.config.FinalityDelay.Std()-r.config.EntrySpan-maxNormalCommitDuration, 0)
 	for _, proposed := range r.proposer.proposals {
 		applyDelay = max(applyDelay, now-proposed.finalAt)
-		if index := proposed.position.index; index == 0 || index > r.hardState.Commit {
+		if index := proposed.position.Index; index == 0 || index > r.node.GetCommitIndex() {
 			commit.Delay = ir.Duration(max(now+slack-proposed.finalAt, 0).Milliseconds())
 			break
 		}
 	}
-	commit.Position = r.hardState.Commit
-	return commit, statemachine.Lag{Delay: ir.Duration(applyDelay.Milliseconds()), Position: r.applied.height}
+	commit.Position = r.node.GetCommitIndex()
+	return commit, statemachine.Lag{Delay: ir.Duration(applyDelay.Milliseconds()), Position: r.applied.Height}
 }

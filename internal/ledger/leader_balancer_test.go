@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/actor"
+	"github.com/fallowmere/hopgate/internal/ledger/group"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -61,7 +62,7 @@ var impairments = map[string]func(*testGroup, *testReplica){
 	"disk":    func(_ *testGroup, replica *testReplica) { delayLogWrites(300*time.Millisecond, replica) },
 	"network": (*testGroup).delayFrames,
 	"threads": func(_ *testGroup, replica *testReplica) {
-		replica.env = &saturatedEnvironment{replica.env, replica, replica.counters.LogSyncs}
+		replica.env.Environment = &saturatedEnvironment{replica.env.Environment, replica, replica.counters.LogSyncs}
 	},
 }
 
@@ -70,16 +71,16 @@ func TestLeadershipLeavesAnImpairedMachineForAHealthyOne(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runSeeds(t, 4, func(t *testing.T, seed uint64) {
 				g, leader, stopLoad := newLoadedGroup(t, seed, useOwnHosts)
-				term, follower := leader.hardState.Term, g.getOthers(leader)[0]
+				term, follower := leader.node.GetTerm(), g.getOthers(leader)[0]
 				impair(g, leader)
 				if len(g.replicas) > 4 {
 					impair(g, follower)
 				}
 				successor := g.waitForSuccessor(leader, 10*time.Second)
-				if g.world.RunFor(15 * time.Second); g.findLeader() != successor || successor.hardState.Term != term+1 ||
+				if g.world.RunFor(15 * time.Second); g.findLeader() != successor || successor.node.GetTerm() != term+1 ||
 					successor == follower && len(g.replicas) > 4 {
 					t.Fatalf("%s leads term %d, after %s in term %d; %s may be impaired",
-						g.findLeader().name, g.findLeader().hardState.Term, leader.name, term, follower.name)
+						g.findLeader().name, g.findLeader().node.GetTerm(), leader.name, term, follower.name)
 				}
 				stopLoad()
 				g.checkConvergence()
@@ -118,8 +119,8 @@ func TestLedgerOnOneHostAndIdleLedgerDoNotBalance(t *testing.T) {
 		}
 		counts := g.countFrames()
 		g.setLoad(saturatedLoad, leader)
-		if g.world.RunFor(15 * time.Second); g.findLeader() != leader || counts[frameLoadQuery] > 0 {
-			t.Fatalf("%s leads after %s, and %d load queries were sent", g.findLeader().name, leader.name, counts[frameLoadQuery])
+		if g.world.RunFor(15 * time.Second); g.findLeader() != leader || counts[group.FrameLoadQuery] > 0 {
+			t.Fatalf("%s leads after %s, and %d load queries were sent", g.findLeader().name, leader.name, counts[group.FrameLoadQuery])
 		}
 	})
 }
@@ -138,8 +139,8 @@ func TestHandoverUnderLoadIsShortAndLeavesNoResultUnknown(t *testing.T) {
 		g.setLoad(saturatedLoad, leader)
 		g.waitUntil("handover", 10*time.Second, func() bool { return leader.proposer.handover.successor != nil })
 		successor, hasNewLeader := leader.proposer.handover.successor, false
-		if !g.world.IsConnected(successor.name, "agent") {
-			t.Errorf("%s has not connected to the agent in advance", successor.name)
+		if !g.world.IsConnected(successor.Name, "agent") {
+			t.Errorf("%s has not connected to the agent in advance", successor.Name)
 		}
 		agent.WatchLeader(func() { hasNewLeader = true })
 		g.waitUntil("successor that the agent knows", 15*time.Millisecond, func() bool { return hasNewLeader })
@@ -158,7 +159,7 @@ func TestLeaderContinuesIfItsSuccessorFails(t *testing.T) {
 		g, leader, stopLoad := newLoadedGroup(t, seed, useOwnHosts)
 		g.setLoad(saturatedLoad, leader)
 		g.waitUntil("handover", 10*time.Second, func() bool { return leader.proposer.handover.successor != nil })
-		g.world.PowerOff(leader.proposer.handover.successor.name)
+		g.world.PowerOff(leader.proposer.handover.successor.Name)
 		held := g.submitNext(leader)
 		if g.world.RunFor(handoverTimeout / 2); len(leader.proposer.held.submissions) == 0 {
 			t.Fatal("the leader holds no transaction")
@@ -188,7 +189,7 @@ func TestNewLeaderHoldsWritesWhileItReadsPendingBlocks(t *testing.T) {
 	leader = g.waitForLeader()
 	first, second := g.submitNext(leader), submitLarge(leader)
 	submitLarge(leader)
-	if g.expectCode(submitLarge(leader), ir.CodeOverloaded); !leader.proposer.scan.isRunning() {
+	if g.expectCode(submitLarge(leader), ir.CodeOverloaded); !leader.scan.IsRunning() {
 		t.Fatal("the transaction beyond MaxUncommittedBytes was held")
 	}
 	g.world.RunFor(time.Minute)
@@ -204,7 +205,7 @@ func TestSlowSignerDelaysOneCertificate(t *testing.T) {
 				g.subscribe(g.startAgent())
 				g.world.RunFor(time.Second)
 				for _, follower := range g.getOthers(leader) {
-					if follower.certifier.isSignerRequested {
+					if follower.certifier.IsSignerRequested() {
 						impairments[name](g, follower)
 						break
 					}
@@ -225,7 +226,7 @@ func TestSignerOnABusyMachineIsReplacedWithoutATimeout(t *testing.T) {
 		g, leader, _ := newLoadedGroup(t, seed, useOwnHosts)
 		g.subscribe(g.startAgent())
 		g.world.RunFor(time.Second)
-		signer := g.replicas[bits.TrailingZeros32(leader.certifier.preferredSigners)]
+		signer := g.replicas[bits.TrailingZeros32(leader.certifier.GetPreferredSigners())]
 		g.setLoad(saturatedLoad, signer)
 		timeoutCount := leader.counters.SignatureTimeouts
 		g.world.RunFor(3 * time.Second)
@@ -253,5 +254,59 @@ func TestFirstMemberWinsTheElectionOfAGroupThatStarts(t *testing.T) {
 		if leader := g.waitForLeader(); leader != g.replicas[0] {
 			t.Fatalf("%s leads", leader.name)
 		}
+	})
+}
+
+// A leader that waits for a CPU reads its frames late, and so learns late that its successor has the whole log.
+func TestLeaderThatReadsItsFramesLateHandsOver(t *testing.T) {
+	runSeeds(t, 12, func(t *testing.T, seed uint64) {
+		delay := time.Duration(1+seed%3) * 350 * time.Millisecond
+		g, leader, stopLoad := newLoadedGroup(t, seed, useOwnHosts)
+		g.setLoad(saturatedLoad, leader)
+		for step := range time.Duration(10) { // A sudden delay would be silence.
+			for _, other := range g.getOthers(leader) {
+				g.world.SetLinkDelay(other.name, leader.name, delay*(step+1)/10)
+			}
+			g.world.RunFor(150 * time.Millisecond)
+		}
+		g.waitUntil("handover", 15*time.Second, func() bool { return !leader.node.IsLeader() })
+		if leader.counters.Handovers != 1 {
+			t.Errorf("at a delay of %s the leader has started %d handovers, expected 1", delay, leader.counters.Handovers)
+		}
+		stopLoad()
+		g.checkConvergence()
+	})
+}
+
+func TestMedianMachineCountsIfItsProcessesWaitForACPU(t *testing.T) {
+	for runQueueRatio, expectedPercent := range map[float64]time.Duration{0.1: 100, 2: 400} {
+		g, leader, _ := newLoadedGroup(t, 1, useOwnHosts)
+		g.setLoad(actor.Load{Cores: 2, Utilization: 0.78, OwnCores: 0.1, RunQueueRatio: runQueueRatio}, g.replicas...)
+		g.world.RunFor(10 * time.Second)
+		if _, interval := leader.GetNextTick(); interval != leader.config.BlockInterval.Std()*expectedPercent/100 {
+			t.Errorf("at a RunQueueRatio of %.1f the interval is %s, expected %d%% of the configured one", runQueueRatio, interval, expectedPercent)
+		}
+	}
+}
+
+// A group of four hands over only while all followers answer.
+func TestSaturatedLeaderLeavesAlthoughAFollowerIsMostlySilent(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		g, leader, stopLoad := newLoadedGroup(t, 4*seed, useOwnHosts)
+		silent := g.getOthers(leader)[0]
+		g.setLoad(saturatedLoad, leader, silent)
+		const period = 2400 * time.Millisecond
+		for end := g.world.Elapsed() + 25*time.Second; leader.node.IsLeader(); g.world.RunFor(20 * time.Millisecond) {
+			if g.world.Elapsed() > end {
+				t.Fatal("the leader has not handed over after 25 s")
+			}
+			g.world.SetLinkDelay(silent.name, leader.name, period-g.world.Elapsed()%period)
+		}
+		if leader.counters.Handovers == 0 {
+			t.Error("the leader has stepped down, expected a handover")
+		}
+		g.world.SetLinkDelay(silent.name, leader.name, 0)
+		stopLoad()
+		g.checkConvergence()
 	})
 }

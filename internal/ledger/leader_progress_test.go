@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/actor"
+	"github.com/fallowmere/hopgate/internal/ledger/admissionscan"
+	"github.com/fallowmere/hopgate/internal/ledger/raftlog"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/storage"
 	"github.com/fallowmere/hopgate/ir"
@@ -22,7 +24,7 @@ type stalledCommitEnvironment struct {
 }
 
 func newStalledCommitEnvironment(replica *testReplica) *stalledCommitEnvironment {
-	return &stalledCommitEnvironment{replica.env, replica, replica.counters.StateCommits}
+	return &stalledCommitEnvironment{replica.env.Environment, replica, replica.counters.StateCommits}
 }
 
 func (e *stalledCommitEnvironment) Offload(work, done func()) {
@@ -37,25 +39,34 @@ func TestLeaderWithStalledStateCommitHandsOver(t *testing.T) {
 		g := newTestGroup(t, seed, 4, func(config *Config) { config.CommitBytes = 256 })
 		leader := g.waitForLeader()
 		g.commitNext()
-		leader.env = newStalledCommitEnvironment(leader)
+		leader.env.Environment = newStalledCommitEnvironment(leader)
 		stopLoad := g.startLoad(20 * time.Millisecond)
-		g.waitUntil("stall", 10*time.Second, leader.isCommitBehind)
+		g.waitUntil("stall", 10*time.Second, leader.committer.IsBehind)
 		g.waitUntil("handover", 3*time.Second, func() bool { return g.findLeader() != leader })
 		stopLoad()
 		g.commitNext()
 	})
 }
 
-// countingLog counts the bytes that are read from a log.
+// countingDisk adds the bytes that are read from its log to the logReadBytes of replica.
+type countingDisk struct {
+	storage.Disk
+	replica *testReplica
+}
+
+func (d countingDisk) Log() storage.Log { return countingLog{d.Disk.Log(), d.replica} }
+
 type countingLog struct {
 	storage.Log
-	readBytes *int
+	replica *testReplica
 }
 
 func (l countingLog) Read(low, high, maxBytes uint64) ([]storage.Entry, error) {
 	entries, err := l.Log.Read(low, high, maxBytes)
 	for _, entry := range entries {
-		*l.readBytes += len(entry.Data)
+		if count := l.replica.logReadBytes; count != nil {
+			*count += len(entry.Data)
+		}
 	}
 	return entries, err
 }
@@ -73,7 +84,7 @@ func TestFailoverReadsPendingBlocksInBoundedEvents(t *testing.T) {
 		}
 		readBytes, maxEventBytes := 0, 0
 		for _, follower := range g.getOthers(leader) {
-			follower.log.disk = countingLog{follower.log.disk, &readBytes}
+			follower.logReadBytes = &readBytes
 		}
 		waitAndMeasure := func(description string, condition func() bool) {
 			g.waitUntil(description, time.Second, func() bool {
@@ -92,7 +103,7 @@ func TestFailoverReadsPendingBlocksInBoundedEvents(t *testing.T) {
 		waitAndMeasure("admission state", func() bool {
 			return successor.machine.(*testMachine).admittedHeight >= blockCount
 		})
-		if maxEventBytes > maxScanBytes+maxBlockSize {
+		if maxEventBytes > admissionscan.MaxScanBytes+raftlog.MaxBlockSize {
 			t.Fatalf("one event read %d bytes of the log", maxEventBytes)
 		}
 		late := g.submitNext(successor)
@@ -107,7 +118,7 @@ func TestSlowLargeFrameCausesNoElection(t *testing.T) {
 		g := newTestGroup(t, seed, 5, nil)
 		leader := g.waitForLeader()
 		g.commitNext()
-		term, followers := leader.hardState.Term, g.getOthers(leader)
+		term, followers := leader.node.GetTerm(), g.getOthers(leader)
 		g.world.PartitionOneWay(getNames(leader), getNames(followers...))
 		stopTransfer := g.repeat(100*time.Millisecond, func() {
 			for _, follower := range followers {
@@ -115,7 +126,7 @@ func TestSlowLargeFrameCausesNoElection(t *testing.T) {
 			}
 		})
 		g.world.RunFor(5 * time.Second)
-		if g.findLeader() != leader || leader.hardState.Term != term {
+		if g.findLeader() != leader || leader.node.GetTerm() != term {
 			t.Fatalf("%s lost the leadership of term %d during a transfer", leader.name, term)
 		}
 		stopTransfer()
@@ -132,10 +143,10 @@ func TestStalledLeaderDoesNotHandOverToAStalledFollower(t *testing.T) {
 		leader := g.waitForLeader()
 		stalled := append(g.getOthers(leader)[:(len(g.replicas)-3)/2], leader)
 		for _, replica := range stalled {
-			replica.env = newStalledCommitEnvironment(replica)
+			replica.env.Environment = newStalledCommitEnvironment(replica)
 		}
 		stopLoad := g.startLoad(20 * time.Millisecond)
-		g.waitUntil("stall", 10*time.Second, leader.isCommitBehind)
+		g.waitUntil("stall", 10*time.Second, leader.committer.IsBehind)
 		g.waitUntil("handover to a healthy member", 3*time.Second, func() bool {
 			return slices.Contains(g.getOthers(stalled...), g.findLeader())
 		})
@@ -154,7 +165,7 @@ func TestReadsDoNotRepeatTheEntriesOfAnUnansweredProbe(t *testing.T) {
 	g := newTestGroup(t, 1, 5, nil)
 	g.checkConvergence()
 	stalled := g.waitForLeader()
-	stalled.env = stalledDiskEnvironment{stalled.env}
+	stalled.env.Environment = stalledDiskEnvironment{stalled.env.Environment}
 	g.submitNext(stalled)
 	g.waitUntil("handover", 5*time.Second, func() bool { return g.findLeader() != nil && g.findLeader() != stalled })
 	const transactionSize = 100 << 10
@@ -197,14 +208,14 @@ func TestBacklogOfSlowBlocksIsAppliedInBoundedEvents(t *testing.T) {
 	g.world.RunFor(900 * time.Millisecond)
 	leader.pipeline.pause.isReached = true
 	g.world.RunFor(3 * time.Second)
-	env, firstHeight, height := &computingEnvironment{Environment: leader.env}, leader.applied.height, leader.applied.height
-	leader.env, leader.pipeline.pause = env, entryPause{}
+	env, firstHeight, height := &computingEnvironment{Environment: leader.env.Environment}, leader.applied.Height, leader.applied.Height
+	leader.env.Environment, leader.pipeline.pause = env, entryPause{}
 	leader.config.OnBlock = func(statemachine.Machine) { env.computeTime += blockDuration }
 	g.waitUntil("applied backlog", time.Second, func() bool {
-		if leader.applied.height > height+2 {
-			t.Fatalf("one event applied %d blocks of %s each", leader.applied.height-height, blockDuration)
+		if leader.applied.Height > height+2 {
+			t.Fatalf("one event applied %d blocks of %s each", leader.applied.Height-height, blockDuration)
 		}
-		height = leader.applied.height
+		height = leader.applied.Height
 		return height == uint64(len(g.blocks))
 	})
 	if height < firstHeight+10 {

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/fallowmere/hopgate/internal/ledger/eventloop"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -47,7 +48,7 @@ func (g *testGroup) openMachine(replica *testReplica, store statemachine.Store) 
 
 func (m *testMachine) Save() {
 	encoded, err := binary.Append(nil, binary.BigEndian, savedMachine{m.height, m.wake, m.epoch, m.digest})
-	checkError(err)
+	eventloop.CheckError(err)
 	m.store.Set([]byte("#state"), encoded)
 }
 
@@ -109,7 +110,7 @@ func (m *testMachine) Prepare(blocks ...statemachine.Block) (values []any) {
 func (m *testMachine) Apply(block statemachine.Block, prepared any) statemachine.Result {
 	if err := m.replica.applyFault; err != nil {
 		m.replica.applyFault = nil
-		checkError(err)
+		eventloop.CheckError(err)
 	}
 	if block.Height != m.height+1 {
 		m.group.t.Fatalf("%s applies height %d after %d", m.replica.name, block.Height, m.height)
@@ -131,7 +132,7 @@ func (m *testMachine) Apply(block statemachine.Block, prepared any) statemachine
 		result.Responses = append(result.Responses, response)
 		if text, ok := strings.CutPrefix(string(transaction), "wake "); ok {
 			wake, err := strconv.ParseInt(text, 10, 64)
-			checkError(err)
+			eventloop.CheckError(err)
 			m.wake = ir.Time(wake)
 		} else if text == "rotate" {
 			m.epoch++

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/ledger/eventloop"
+	"github.com/fallowmere/hopgate/internal/ledger/raftlog"
 	"github.com/fallowmere/hopgate/internal/ledger/schedule"
 	"github.com/fallowmere/hopgate/internal/stage"
 	"github.com/fallowmere/hopgate/internal/statemachine"
@@ -38,7 +40,7 @@ type openBlock struct {
 
 func (b *openBlock) getDeadlines() schedule.Deadlines {
 	if len(b.transactions) == 0 {
-		return schedule.Deadlines{Regular: never, Interim: never}
+		return schedule.Deadlines{Regular: eventloop.Never, Interim: eventloop.Never}
 	}
 	return b.deadlines
 }
@@ -50,7 +52,7 @@ func (b *openBlock) mayOvertake(orderKey uint64) bool {
 
 // hasRoom reports whether the block takes another transaction. An empty one always does.
 func (b *openBlock) hasRoom(size, work int) bool {
-	return b.size+size <= maxBlockSize && (b.work == 0 || b.work+work <= statemachine.MaxBlockWork)
+	return b.size+size <= raftlog.MaxBlockSize && (b.work == 0 || b.work+work <= statemachine.MaxBlockWork)
 }
 
 func (b *openBlock) addTransaction(added openTransaction, timing *statemachine.Timing, deadlines schedule.Deadlines) {
@@ -65,13 +67,13 @@ func (b *openBlock) addTransaction(added openTransaction, timing *statemachine.T
 	}
 	added.regularAt = deadlines.Regular
 	b.transactions = append(b.transactions, added)
-	b.size += getEncodedSize(added.data)
+	b.size += raftlog.GetEncodedSize(added.data)
 	b.work += added.work
 }
 
 // takeTransactions removes the transactions of the next block, and passes each to visit.
 func (b *openBlock) takeTransactions(isInterim bool, visit func(*openTransaction)) {
-	b.deadlines = schedule.Deadlines{Regular: never, Interim: never}
+	b.deadlines = schedule.Deadlines{Regular: eventloop.Never, Interim: eventloop.Never}
 	keptCount := 0
 	for index := range b.transactions {
 		transaction := &b.transactions[index]
@@ -81,7 +83,7 @@ func (b *openBlock) takeTransactions(isInterim bool, visit func(*openTransaction
 			keptCount++
 			continue
 		}
-		b.size -= getEncodedSize(transaction.data)
+		b.size -= raftlog.GetEncodedSize(transaction.data)
 		b.work -= transaction.work
 		visit(transaction)
 	}

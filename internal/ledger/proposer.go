@@ -3,9 +3,11 @@ package ledger
 import (
 	"time"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
+	"github.com/fallowmere/hopgate/internal/ledger/clock"
+	"github.com/fallowmere/hopgate/internal/ledger/eventloop"
+	"github.com/fallowmere/hopgate/internal/ledger/raftlog"
 	"github.com/fallowmere/hopgate/internal/ledger/schedule"
+	"github.com/fallowmere/hopgate/internal/ledger/witness"
 	"github.com/fallowmere/hopgate/internal/share"
 	"github.com/fallowmere/hopgate/internal/stage"
 	"github.com/fallowmere/hopgate/internal/statemachine"
@@ -30,7 +32,7 @@ func failWaiters(waiters []waiter, err *ir.Error) {
 // proposal is a block that this leader has closed and that is not in the pipeline yet.
 type proposal struct {
 	// position is set when the block enters the log.
-	position logPosition
+	position raftlog.Position
 	// finalAt is the quorum's time at which the block is due to be final.
 	finalAt time.Duration
 	// uncommittedBytes becomes 0 when the block is committed and on the leader's disk.
@@ -55,21 +57,20 @@ type proposer struct {
 	// uncommittedBytes includes the open block. uncommittedShares has each client's part of it.
 	uncommittedBytes  int
 	uncommittedShares share.Quota
+	// recentBytes has what each client was admitted.
+	recentBytes share.Meter
 	// lastRegularTime is at most the time of the last block that is not interim, or else that of an applied one.
 	lastBlockTime, lastRegularTime ir.Time
 	wake                           machineWake
-	timer                          deadline
+	timer                          eventloop.Deadline
 	// reportsDueAt is the monotonic time of the next Machine.FlushReports, or 0.
 	reportsDueAt time.Duration
 
-	witnesses *witnessPoll
-	scan      admissionScan
+	witnesses *witness.Poll
 	handover  handover
 	held      heldTransactions
-	permit    leaderPermit
 	// truncationTimer is set by checkUnprovenBlocks.
-	truncationTimer  deadline
-	proofReplication proofReplication
+	truncationTimer eventloop.Deadline
 }
 
 // releaseUncommitted gives the bytes of a committed block back. It is idempotent.
@@ -88,17 +89,17 @@ func (p *proposer) releaseUncommitted(committed *proposal) {
 func (r *Replica) advanceProposer() {
 	p := &r.proposer
 	if !p.isActive {
-		if r.leader != r.self || !r.recovery.isCurrent || !r.clock.isMedian {
+		if !r.node.IsLeader() || !r.recovery.IsCurrent() || !r.clock.IsMedian() {
 			return
 		}
 		// A new leader knows which entries are committed only once one of its own term is.
-		if r.log.getTerm(r.hardState.Commit) != r.hardState.Term {
+		if r.log.GetTerm(r.node.GetCommitIndex()) != r.node.GetTerm() {
 			return
 		}
 		r.startProposer()
 	}
 	for index := range p.proposals[:len(p.proposals)-len(p.openEntry.blocks)] {
-		if proposed := &p.proposals[index]; proposed.position.index <= min(r.hardState.Commit, r.consensus.writtenIndex) {
+		if proposed := &p.proposals[index]; proposed.position.Index <= min(r.node.GetCommitIndex(), r.node.GetWrittenIndex()) {
 			p.releaseUncommitted(proposed)
 		}
 	}
@@ -110,31 +111,36 @@ func (r *Replica) advanceProposer() {
 
 func (r *Replica) startProposer() {
 	if machine, ok := r.machine.(statemachine.Restorable); ok {
-		machine.SetRestoreCheck(r.checkRestorePermit)
+		machine.SetRestoreCheck(r.permits.CheckRestorePermit)
 	}
-	last, _ := r.readLastBlock()
+	last, _ := r.log.ReadLastBlock(&r.applied)
 	r.proposer = proposer{
 		isActive: true, replica: r, scheduler: newScheduler(r),
-		plan: blockPlan{closeAt: never}, lastBlockTime: last.Time, lastRegularTime: last.Time,
-		wake: machineWake{dueAt: r.machine.GetNextWake(), readAt: r.applied.time},
+		plan: blockPlan{closeAt: eventloop.Never}, lastBlockTime: last.Time, lastRegularTime: last.Time,
+		wake: machineWake{dueAt: r.machine.GetNextWake(), readAt: r.applied.Time},
 	}
 	if last.IsInterim {
-		r.proposer.lastRegularTime = r.applied.time
+		r.proposer.lastRegularTime = r.applied.Time
 	}
-	r.startAdmissionScan()
+	r.scan.Start()
 	r.startWitnessPoll()
 	r.notifyWatchers()
+}
+
+// getBlockTime returns the time of a block that closes at the monotonic time now.
+func (p *proposer) getBlockTime(now time.Duration) ir.Time {
+	return p.replica.clock.GetBlockTime(now, p.lastBlockTime)
 }
 
 // closeBlock makes a block, which may be empty, of the open transactions. All were admitted by the monotonic time now.
 func (p *proposer) closeBlock(now time.Duration, isInterim bool) {
 	r := p.replica
-	p.plan.closeAt = never
+	p.plan.closeAt = eventloop.Never
 	needsRegular := p.openBlock.hasHeld || len(p.openBlock.transactions) == 0 || p.getEmptyBlockDeadline() <= now
 	p.scheduler.RecordBlock(now, isInterim)
 	closed := closedBlock{Block: statemachine.Block{
-		Time: r.getBlockTime(now), IsInterim: isInterim || !needsRegular, PrecedesService: p.witnesses.isBlocking(),
-		ClockStep: r.clock.skipped.getClockStep(p.lastBlockTime), ClockLag: r.clock.corrections.getClockLag(),
+		Time: p.getBlockTime(now), IsInterim: isInterim || !needsRegular, PrecedesService: p.witnesses.IsBlocking(),
+		ClockStep: r.clock.GetClockStep(p.lastBlockTime), ClockLag: r.clock.GetCorrections().GetClockLag(),
 	}}
 	waiters := p.takeTransactions(&closed, now)
 	if p.lastBlockTime = closed.Time; !closed.IsInterim {
@@ -144,17 +150,17 @@ func (p *proposer) closeBlock(now time.Duration, isInterim bool) {
 	if !p.openEntry.acceptsBlock(&closed) {
 		p.replicateBlocks()
 	}
-	p.openEntry.addBlock(&closed, r.clock.corrections, now, p.getEntrySpan())
+	p.openEntry.addBlock(&closed, r.clock.GetCorrections(), now, p.getEntrySpan())
 	p.proposals = append(p.proposals, proposal{
-		finalAt: toClockValue(closed.Time.Add(r.config.FinalityDelay)), uncommittedBytes: closed.size, waiters: waiters,
+		finalAt: clock.ToValue(closed.Time.Add(r.config.FinalityDelay)), uncommittedBytes: closed.size, waiters: waiters,
 	})
 	r.counters.BlocksProposed++
 	// A restart needs a step of the clocks, and the service of this leader may wait for the commit of its first block.
-	if r.clock.hasUnsavedStep || p.witnesses.needsServiceBlock() || p.openEntry.isFull(r.config.MaxUncommittedBytes) {
+	if r.clock.HasUnsavedStep() || p.witnesses.NeedsServiceBlock() || p.openEntry.isFull(r.config.MaxUncommittedBytes) {
 		p.replicateBlocks()
 	}
-	r.clock.hasUnsavedStep = false
-	p.witnesses.announceMembers()
+	r.clock.MarkStepSaved()
+	p.witnesses.AnnounceMembers()
 }
 
 // takeTransactions moves the open transactions that belong into closed there, and returns their clients.
@@ -170,7 +176,7 @@ func (p *proposer) takeTransactions(closed *closedBlock, now time.Duration) (wai
 			admissions = append(admissions, taken.admission)
 		}
 		closed.Transactions = append(closed.Transactions, taken.data)
-		closed.size += getEncodedSize(taken.data)
+		closed.size += raftlog.GetEncodedSize(taken.data)
 		closed.work += taken.work
 	})
 	p.replica.stages.RecordClose(closed.Time, now, admissions)
@@ -185,12 +191,12 @@ func (p *proposer) replicateBlocks() {
 	}
 	p.dropInvalidTransactions()
 	entries := p.openEntry.encodeEntries(r.machine.HasRulesV4())
-	firstIndex := r.proposeEntries(entries...)
+	firstIndex := r.node.ProposeEntries(entries...)
 	held := p.proposals[len(p.proposals)-blockCount:]
 	for offset := range held {
-		held[offset].position = logPosition{term: r.hardState.Term, index: firstIndex + uint64(min(offset, len(entries)-1))}
+		held[offset].position = raftlog.Position{Term: r.node.GetTerm(), Index: firstIndex + uint64(min(offset, len(entries)-1))}
 	}
-	p.openEntry = openEntry{dueAt: r.env.Elapsed()}
+	p.openEntry = newOpenEntry(r.env.Elapsed(), r.config.EntrySpan)
 }
 
 // flushProposals puts every admitted transaction into the log.
@@ -201,16 +207,8 @@ func (p *proposer) flushProposals() {
 	p.replicateBlocks()
 }
 
-// proposeEntries appends entries to a leader's log and returns the index of the first.
-func (r *Replica) proposeEntries(entries ...*pb.Entry) uint64 {
-	checkError(r.node.Step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(r.self.getRaftID()), Entries: entries}))
-	firstIndex := r.consensus.proposedIndex + 1
-	r.consensus.proposedIndex += uint64(len(entries))
-	return firstIndex
-}
-
 // takeWaiters returns the clients that wait for the next block of the committed entry at position.
-func (p *proposer) takeWaiters(position logPosition) []waiter {
+func (p *proposer) takeWaiters(position raftlog.Position) []waiter {
 	if len(p.proposals) == 0 || p.proposals[0].position != position {
 		return nil
 	}
@@ -221,16 +219,18 @@ func (p *proposer) takeWaiters(position logPosition) []waiter {
 }
 
 func (r *Replica) stopProposer() {
-	r.proposer.timer.stop()
-	r.proposer.scan.timer.stop()
-	r.proposer.handover.timer.stop()
-	r.proposer.witnesses.stop()
+	r.proposer.timer.Stop()
+	r.scan.Stop()
+	r.proposer.handover.timer.Stop()
+	r.proposer.witnesses.Stop()
 	stopped, unproven := r.proposer, r.takeUnprovenWaiters()
 	r.proposer = proposer{}
-	unknownFate := r.newUnavailableError("stopped leading, so the transaction may or may not take effect")
+	r.proof.StopReplication()
+	r.permits.StopLeading()
+	unknownFate := r.group.NewUnavailableError("stopped leading, so the transaction may or may not take effect")
 	failWaiters(unproven, unknownFate)
 	for _, proposed := range stopped.proposals {
-		if proposed.position.index == 0 {
+		if proposed.position.Index == 0 {
 			failWaiters(proposed.waiters, r.newNotLeaderError())
 		} else {
 			failWaiters(proposed.waiters, unknownFate)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
@@ -41,6 +42,23 @@ func TestClientAtItsShareOfUncommittedBytesLeavesRoom(t *testing.T) {
 	}
 }
 
+func TestLateLedgerRefusesALightClientAfterAHeavyOne(t *testing.T) {
+	t.Parallel()
+	g := newTestGroup(t, 1, 4, nil)
+	leader := g.waitForLeader()
+	g.expectCode(g.submit(leader, "light/first"), "")
+	delayLogWrites(5*time.Second, g.getOthers(leader)...)
+	g.submit(leader, "heavy/"+strings.Repeat("x", 1000))
+	g.world.RunFor(leader.config.FinalityDelay.Std() + 1500*time.Millisecond)
+	g.expectCode(g.submit(leader, "heavy/second"), ir.CodeOverloaded)
+	admitted := g.submit(leader, "light/second")
+	g.world.RunFor(1500 * time.Millisecond)
+	g.expectCode(g.submit(leader, "light/third"), ir.CodeOverloaded)
+	if admitted.isDone {
+		t.Errorf("the light client got %v at a lag of 1.5 s, expected an admission", admitted.err)
+	}
+}
+
 // A stopped machine lets its leader admit transactions although the wait has not ended.
 func TestBlocksOfAStoppedLeaderThatWaitsPrecedeServiceAndAreRegular(t *testing.T) {
 	t.Parallel()
@@ -57,16 +75,27 @@ func TestBlocksOfAStoppedLeaderThatWaitsPrecedeServiceAndAreRegular(t *testing.T
 	}
 }
 
+// After an unmeasured outage, the leader checks its time for as long as the clocks are not synchronized.
 func TestLeaderStoresNoClockStepWhileItsTimeIsUnchecked(t *testing.T) {
 	t.Parallel()
 	g := newWitnessedGroup(t, 1, 4)
 	g.waitForService()
-	leader := g.findLeader()
-	leader.clock.hasUnsavedStep = true
-	for _, isTimeChecked := range []bool{false, true} {
-		leader.proposer.witnesses.wait = &witnessWait{isTimeChecked: isTimeChecked}
-		if isDue := leader.proposer.getEmptyBlockDeadline() < never; isDue != isTimeChecked {
-			t.Errorf("with isTimeChecked %t, a block is due: %t", isTimeChecked, isDue)
-		}
+	g.commitNext()
+	for _, replica := range g.replicas {
+		g.world.Crash(replica.name)
 	}
+	g.world.RunFor(time.Minute)
+	isSynchronized := false
+	g.config.AwaitsClockSync = func() bool { return !isSynchronized }
+	g.start(g.replicas...)
+	leader := g.waitForLeader()
+	for _, replica := range g.replicas {
+		g.world.SetClockOffset(replica.name, -time.Hour)
+	}
+	g.waitUntil("unsaved step", time.Second, leader.clock.HasUnsavedStep)
+	if g.world.RunFor(2 * time.Second); !leader.proposer.witnesses.IsCheckingTime() || leader.counters.BlocksProposed > 0 {
+		t.Fatalf("the leader has proposed %d blocks or ended the check of its time, expected neither", leader.counters.BlocksProposed)
+	}
+	isSynchronized = true
+	g.waitUntil("saved step", 5*time.Second, func() bool { return !leader.clock.HasUnsavedStep() })
 }

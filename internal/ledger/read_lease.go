@@ -3,6 +3,8 @@ package ledger
 import (
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/ledger/clock"
+	"github.com/fallowmere/hopgate/internal/ledger/raftlog"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -12,14 +14,14 @@ import (
 // delay after that at the earliest. So the lease delays no election, and holds across a handover.
 func (r *Replica) hasReadLease() bool {
 	finalityDelay := r.config.FinalityDelay.Std()
-	minConfirmedAt := r.env.Elapsed() - finalityDelay + finalityDelay/driftDivisor + readClockMargin
+	minConfirmedAt := r.env.Elapsed() - finalityDelay + finalityDelay/clock.DriftDivisor + readClockMargin
 	confirmedCount := 1
-	for _, peer := range r.peers {
-		if peer.follower.confirmedAt > max(minConfirmedAt, 0) {
+	for _, peer := range r.group.Peers {
+		if r.node.GetFollower(peer).ConfirmedAt > max(minConfirmedAt, 0) {
 			confirmedCount++
 		}
 	}
-	return r.proposer.isActive && confirmedCount >= r.majority
+	return r.proposer.isActive && confirmedCount >= r.group.Majority
 }
 
 // readByLease is Read without the Raft round while this replica has a read lease. Unless a block is due, it
@@ -27,14 +29,14 @@ func (r *Replica) hasReadLease() bool {
 // virtual machine, so it does not count if callerTime, the time at the start of the request, is ahead.
 func (r *Replica) readByLease(callerTime ir.Time, done func(machine statemachine.Machine, err *ir.Error)) {
 	readTime := r.getReadTime()
-	if !r.hasReadLease() || toClockValue(callerTime) > readTime || r.reads.count >= maxReadCount {
+	if !r.hasReadLease() || clock.ToValue(callerTime) > readTime || r.reads.IsFull() {
 		r.Read(done)
 		return
 	}
-	if target := (applyTarget{index: r.getLastDueIndex(readTime), time: readTime}); r.hasReached(target) {
+	if target := (raftlog.ApplyTarget{Index: r.getLastDueIndex(readTime), Time: readTime}); r.hasReached(target) {
 		done(r.machine, nil)
 	} else {
-		r.readAtTarget(target, done)
+		r.reads.ReadAtTarget(target, done)
 	}
 }
 
@@ -43,10 +45,10 @@ func (r *Replica) readByLease(callerTime ir.Time, done func(machine statemachine
 func (r *Replica) getLastDueIndex(readTime time.Duration) uint64 {
 	var dueIndex uint64
 	for _, proposed := range r.proposer.proposals {
-		if proposed.position.index != 0 && proposed.finalAt > readTime {
-			return max(proposed.position.index-1, dueIndex) // An earlier block of the same entry may be due.
+		if proposed.position.Index != 0 && proposed.finalAt > readTime {
+			return max(proposed.position.Index-1, dueIndex) // An earlier block of the same entry may be due.
 		}
-		dueIndex = proposed.position.index
+		dueIndex = proposed.position.Index
 	}
-	return r.log.last.index
+	return r.log.GetLast().Index
 }

@@ -6,6 +6,8 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/actor"
 	"github.com/fallowmere/hopgate/internal/ledger/clientwire"
+	"github.com/fallowmere/hopgate/internal/ledger/eventloop"
+	"github.com/fallowmere/hopgate/internal/longtest"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -24,7 +26,7 @@ func (c *queryChecker) Receive(from string, frame []byte) {
 		return
 	}
 	reply, err := clientwire.DecodeReply(frame)
-	checkError(err)
+	eventloop.CheckError(err)
 	if reply.Err == nil {
 		c.answerCount++
 	} else if reply.Err.Code != ir.CodeUnavailable {
@@ -73,6 +75,7 @@ func TestDeposedLeaderAnswersNoQueryFromStaleState(t *testing.T) {
 }
 
 func TestRandomFaultsWithAgentQueries(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runSeeds(t, *chaosSeedCount, func(t *testing.T, seed uint64) {
 		g := newTestGroup(t, seed, 4+int(seed%4), func(config *Config) {
 			useSmallLimits(config)
@@ -95,7 +98,7 @@ func TestAgentQueriesNeedNoRaftRound(t *testing.T) {
 		}
 		checker := g.startQueryChecker(7 * time.Millisecond)
 		g.world.RunFor(5 * time.Second)
-		if roundCount := g.waitForLeader().consensus.readContext; roundCount != 0 || checker.answerCount < 700 {
+		if roundCount := g.waitForLeader().node.GetReadRoundCount(); roundCount != 0 || checker.answerCount < 700 {
 			t.Fatalf("%d answers took %d Raft rounds, expected at least 700 and 0", checker.answerCount, roundCount)
 		}
 	}

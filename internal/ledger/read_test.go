@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/longtest"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -31,6 +32,7 @@ func TestReadByClockNeedsNoQuorumUntilTheLastCommittedBlockIsFinal(t *testing.T)
 
 // The caller's clock is an hour behind, so that only the replica's clock protects the read.
 func TestRandomFaultsWithClockReads(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runSeeds(t, *chaosSeedCount, func(t *testing.T, seed uint64) {
 		g := newTestGroup(t, seed, 4+int(seed%4), useSmallLimits)
 		spread := []time.Duration{0, 0, 20, 100, 1000}[seed%5] * time.Millisecond

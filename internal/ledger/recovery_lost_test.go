@@ -5,14 +5,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/ledger/recovery"
 	"github.com/fallowmere/hopgate/internal/storage/storagetest"
 )
 
 // memberLosses is the operator's declaration, which all replicas of a group share.
-type memberLosses map[string]MemberLoss
+type memberLosses map[string]recovery.MemberLoss
 
 func (l memberLosses) configure(config *Config) {
-	config.GetMemberLoss = func(name string) MemberLoss { return l[name] }
+	config.GetMemberLoss = func(name string) recovery.MemberLoss { return l[name] }
 }
 
 // commitOnMajority commits the transaction "final" on only the first majority of the group, and returns that.
@@ -54,7 +55,7 @@ func checkRecoveryWithoutLostMembers(t *testing.T, size, lostCount, damagedCount
 		}
 	}
 	g.start(survivors...)
-	for _, loss := range []MemberLoss{MemberExcluded, MemberLost} {
+	for _, loss := range []recovery.MemberLoss{recovery.MemberExcluded, recovery.MemberLost} {
 		if g.world.RunFor(10 * time.Second); g.findLeader() != nil {
 			t.Fatalf("%d members have a leader before the loss %d of %d", size, loss, lostCount)
 		}
@@ -84,7 +85,7 @@ func TestExcludedLeaderIsReplaced(t *testing.T) {
 	losses := memberLosses{}
 	g := newTestGroup(t, 1, 5, losses.configure)
 	excluded := g.waitForLeader()
-	losses[excluded.name] = MemberExcluded
+	losses[excluded.name] = recovery.MemberExcluded
 	g.waitForSuccessor(excluded, 5*time.Second)
 	g.commitNext()
 }

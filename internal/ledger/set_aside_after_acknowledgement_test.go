@@ -5,6 +5,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/fallowmere/hopgate/internal/ledger/group"
 )
 
 // dropEntries drops the appends with entries for follower, so that it can acknowledge only a repeated probe.
@@ -40,8 +42,8 @@ func TestFollowerThatStopsAtTheLeadersBaseCatchesUp(t *testing.T) {
 	g.checkConvergence()
 }
 
-// A leader with an odd incarnation compares no logs, so the follower finds the conflict after it has acknowledged.
-func TestDiskThatIsSetAsideUnderAnEarlierReleaseCatchesUp(t *testing.T) {
+// The follower accepts its leader without a comparison of the logs, so it finds the conflict after it has acknowledged.
+func TestDiskThatIsSetAsideAfterAnAcknowledgementCatchesUp(t *testing.T) {
 	t.Parallel()
 	g := newTestGroup(t, 1, 4, nil)
 	backup := g.backUpRunningDisks()
@@ -52,7 +54,6 @@ func TestDiskThatIsSetAsideUnderAnEarlierReleaseCatchesUp(t *testing.T) {
 	intact := returning.disk
 	g.rollBack(backup, g.replicas...)
 	g.start(g.replicas...)
-	g.waitForLeader().self.incarnation |= 1
 	g.world.Filter = func(from, _ string, frame []byte) bool {
 		return from == g.replicas[0].name || !isRaftFrame(frame, pb.MsgPreVote)
 	}
@@ -60,8 +61,12 @@ func TestDiskThatIsSetAsideUnderAnEarlierReleaseCatchesUp(t *testing.T) {
 	returning.disk = intact
 	g.dropEntries(returning)
 	g.start(returning)
+	g.waitUntil("end of the poll", 10*time.Second, func() bool { return returning.node.IsJoined() })
+	leader := g.findLeader()
+	returning.matcher.AcceptLeader(group.LeaderIdentity{Term: leader.node.GetTerm(), Incarnation: leader.group.Self.Incarnation})
 	g.waitUntil("acknowledgement", 10*time.Second, func() bool {
-		return returning.node != nil && g.findLeader().node.Status().Progress[returning.self.getRaftID()].Match > 0
+		match, _ := leader.node.GetMatch(returning.group.Self)
+		return returning.node.IsJoined() && match > 0
 	})
 	g.world.Filter = nil
 	g.checkConvergence()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/ledger/ledgerclient"
+	"github.com/fallowmere/hopgate/internal/ledger/subscription"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -31,10 +32,10 @@ func TestSlowLargeSubmissionKeepsTheSubscription(t *testing.T) {
 	g := newTestGroup(t, 1, 4, nil)
 	agent, leader := g.startAgent(), g.waitForLeader()
 	g.world.Post("agent", func() { agent.Subscribe(testTopic, func(ledgerclient.Publication) {}) })
-	g.waitUntil("subscription", 5*time.Second, func() bool { return len(leader.subscribers) == 1 })
+	g.waitUntil("subscription", 5*time.Second, func() bool { return leader.subscribers.GetCount() == 1 })
 	g.world.PartitionOneWay([]string{"agent"}, getNames(append(g.getOthers(leader), leader)...))
 	g.repeat(100*time.Millisecond, func() { g.world.Post(leader.name, func() { leader.ReceivePartialFrame("agent") }) })
-	if g.world.RunFor(3 * subscriptionLease); len(leader.subscribers) != 1 {
+	if g.world.RunFor(3 * subscription.Lease); leader.subscribers.GetCount() != 1 {
 		t.Fatal("the leader dropped the subscription of an agent whose frame was arriving")
 	}
 }

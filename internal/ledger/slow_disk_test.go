@@ -7,6 +7,7 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/actor"
 	"github.com/fallowmere/hopgate/internal/knownissue"
+	"github.com/fallowmere/hopgate/internal/ledger/reads"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -29,7 +30,7 @@ func (e *slowDiskEnvironment) Offload(work, done func()) {
 
 func delayLogWrites(delay time.Duration, replicas ...*testReplica) {
 	for _, replica := range replicas {
-		replica.env = &slowDiskEnvironment{replica.env, replica.Replica, delay, replica.counters.LogSyncs}
+		replica.env.Environment = &slowDiskEnvironment{replica.env.Environment, replica.Replica, delay, replica.counters.LogSyncs}
 	}
 }
 
@@ -50,11 +51,11 @@ func newGroupWithBarriers(t *testing.T, seed uint64) (g *testGroup, leader, foll
 func TestLeaderThatWaitsForABarrierDoesNotHandOver(t *testing.T) {
 	runSeeds(t, 4, func(t *testing.T, seed uint64) {
 		g, leader, follower := newGroupWithBarriers(t, seed)
-		term := leader.hardState.Term
+		term := leader.node.GetTerm()
 		delayLogWrites(time.Second+time.Duration(seed)*300*time.Millisecond, follower)
 		g.startLoad(50 * time.Millisecond)
-		if g.world.RunFor(30 * time.Second); leader.hardState.Term != term {
-			t.Fatalf("the term is %d, expected %d", leader.hardState.Term, term)
+		if g.world.RunFor(30 * time.Second); leader.node.GetTerm() != term {
+			t.Fatalf("the term is %d, expected %d", leader.node.GetTerm(), term)
 		}
 	})
 }
@@ -126,9 +127,9 @@ func TestWaitForABarrierFailsNoAgentQuery(t *testing.T) {
 func stallBarrier(t *testing.T) (g *testGroup, leader, follower *testReplica) {
 	g, leader, follower = newGroupWithBarriers(t, 1)
 	g.commitNext()
-	lastIndex := leader.log.last.index
+	lastIndex := leader.log.GetLast().Index
 	g.submitNext(leader)
-	g.waitUntil("commit", time.Second, func() bool { return leader.hardState.Commit > lastIndex })
+	g.waitUntil("commit", time.Second, func() bool { return leader.node.GetCommitIndex() > lastIndex })
 	delayLogWrites(time.Minute, follower)
 	g.waitUntil("late block", time.Second, func() bool { return leader.getApplyLag() > 0 })
 	return g, leader, follower
@@ -145,10 +146,10 @@ func TestReadsBehindABarrierEndWithoutAMajority(t *testing.T) {
 	t.Parallel()
 	g, leader, follower := stallBarrier(t)
 	confirmed := g.read(leader)
-	g.world.RunFor(readTimeout + time.Second)
+	g.world.RunFor(reads.Timeout + time.Second)
 	g.world.PowerOff(follower.name)
 	unconfirmed := g.read(leader)
-	g.waitUntil("end of both reads", readTimeout+10*time.Millisecond, func() bool {
+	g.waitUntil("end of both reads", reads.Timeout+10*time.Millisecond, func() bool {
 		return confirmed.isDone && unconfirmed.isDone
 	})
 	g.expectCode(unconfirmed, ir.CodeUnavailable)
@@ -169,7 +170,7 @@ func TestMajorityWithSlowDisksElectsALeader(t *testing.T) {
 		g := newTestGroup(t, seed, 4+int(seed%4), nil)
 		g.checkConvergence()
 		leader := g.findLeader()
-		running := g.getOthers(leader)[:leader.majority]
+		running := g.getOthers(leader)[:leader.group.Majority]
 		delay := []time.Duration{300 * time.Millisecond, 1100 * time.Millisecond, 3 * time.Second}[seed%3]
 		if seed&4 == 0 {
 			delayLogWrites(delay, running[g.world.Random().IntN(len(running))])
@@ -185,9 +186,9 @@ func TestMajorityWithSlowDisksElectsALeader(t *testing.T) {
 		}
 		successor := g.waitForSuccessor(leader, 2*time.Second+4*delay)
 		g.waitUntil("applied backlog", time.Second, func() bool { return successor.getApplyLag() == 0 })
-		if g.commitNext(); successor.hardState.Term > leader.hardState.Term+2 {
+		if g.commitNext(); successor.node.GetTerm() > leader.node.GetTerm()+2 {
 			t.Fatalf("term %d follows term %d, expected at most 2 elections",
-				successor.hardState.Term, leader.hardState.Term)
+				successor.node.GetTerm(), leader.node.GetTerm())
 		}
 	})
 }
@@ -199,7 +200,7 @@ func crashLeaderBeforeFollower(t *testing.T, seed uint64, size int) (g *testGrou
 	g.world.RunFor(5 * time.Second)
 	leader := g.findLeader()
 	g.world.Crash(leader.name)
-	return g, g.replicas[(leader.self.index+1)%len(g.replicas)]
+	return g, g.replicas[(leader.group.Self.Index+1)%len(g.replicas)]
 }
 
 func TestFollowerWithAStalledDiskLosesTheElection(t *testing.T) {

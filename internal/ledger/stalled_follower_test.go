@@ -7,6 +7,9 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/actor"
+	"github.com/fallowmere/hopgate/internal/ledger/group"
+	"github.com/fallowmere/hopgate/internal/ledger/raftlog"
+	"github.com/fallowmere/hopgate/internal/ledger/snapshot"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -22,19 +25,22 @@ func (e stalledJobEnvironment) Offload(work, done func()) {
 	}
 }
 
-// stallTransfers stalls the first job for which usesDisk is true of each snapshot transfer that is stored in current.
-func stallTransfers[Transfer any](replica *testReplica, current **Transfer, usesDisk func(*Transfer) bool) {
-	var previous *Transfer
-	replica.env = stalledJobEnvironment{replica.env, func() bool {
-		isNew := *current != nil && *current != previous && usesDisk(*current)
+// stallTransfers stalls the first disk job of each snapshot transfer that getProgress describes.
+func stallTransfers(replica *testReplica, getProgress func() snapshot.Progress) {
+	var previousID uint64
+	replica.env.Environment = stalledJobEnvironment{replica.env.Environment, func() bool {
+		current := getProgress()
+		isNew := current.HasDiskJob && current.TransferID != previousID
 		if isNew {
-			previous = *current
+			previousID = current.TransferID
 		}
 		return isNew
 	}}
 }
 
-func stallDisk(replica *testReplica) { replica.env = stalledDiskEnvironment{replica.env} }
+func stallDisk(replica *testReplica) {
+	replica.env.Environment = stalledDiskEnvironment{replica.env.Environment}
+}
 
 func (g *testGroup) waitForSuccessor(leader *testReplica, timeout time.Duration) *testReplica {
 	g.t.Helper()
@@ -59,7 +65,7 @@ func (g *testGroup) stopUntilCompacted(follower *testReplica) {
 	defer g.startLoad(20 * time.Millisecond)()
 	for _, replica := range g.getOthers(follower) {
 		g.waitUntil("compaction", 10*time.Second, func() bool {
-			return replica.log.baseIndex > follower.log.last.index
+			return replica.log.GetBaseIndex() > follower.log.GetLast().Index
 		})
 	}
 }
@@ -78,13 +84,13 @@ func TestReadsCauseNoWorkForAStalledFollower(t *testing.T) {
 		g.submitNext(leader)
 		leader = g.waitForSuccessor(stalled, 5*time.Second)
 		g.expectCode(g.submit(leader, strings.Repeat("x", transactionSize)), "")
-		for range maxTailCount + 1 {
+		for range raftlog.MaxTailCount + 1 {
 			g.commitNext()
 		}
-		readBytes, initialCount := 0, len(stalled.consensus.queued.responses)
-		leader.log.disk = countingLog{leader.log.disk, &readBytes}
-		tickCount := int(g.measureReads(leader, 200)/heartbeatInterval) + 2
-		queuedCount := len(stalled.consensus.queued.responses) - initialCount
+		readBytes, initialCount := 0, stalled.node.GetQueuedResponseCount()
+		leader.logReadBytes = &readBytes
+		tickCount := int(g.measureReads(leader, 200)/group.HeartbeatInterval) + 2
+		queuedCount := stalled.node.GetQueuedResponseCount() - initialCount
 		if readBytes > 2*transactionSize*tickCount || queuedCount > tickCount {
 			t.Fatalf("in %d ticks, the leader read %d bytes of its log and the follower queued %d responses",
 				tickCount, readBytes, queuedCount)
@@ -117,15 +123,15 @@ func TestStalledDownloadDoesNotRestartTheNextLeadersUpload(t *testing.T) {
 		follower := g.getOthers(leader)[0]
 		g.stopUntilCompacted(follower)
 		g.start(follower)
-		stallTransfers(follower, &follower.download, func(download *snapshotDownload) bool { return download.isWriting })
-		g.waitUntil("download", 5*time.Second, func() bool { return follower.download != nil })
+		stallTransfers(follower, follower.downloader.GetProgress)
+		g.waitUntil("download", 5*time.Second, func() bool { return follower.downloader.GetProgress().TransferID != 0 })
 		g.commitNext()
 		g.world.Post(leader.name, leader.Close)
 		leader = g.waitForSuccessor(leader, 3*time.Second)
 		frameCounts := g.countFrames()
 		g.repeat(10*time.Millisecond, func() { g.read(leader) })
 		g.world.RunFor(10 * time.Second)
-		if count := frameCounts[frameSnapshotChunk]; count == 0 || count > 5 {
+		if count := frameCounts[group.FrameSnapshotChunk]; count == 0 || count > 5 {
 			t.Fatalf("%d chunks were sent in 10 s, expected 1 to 5", count)
 		}
 	})
@@ -139,8 +145,7 @@ func TestLeaderWithStalledSnapshotReadHandsOver(t *testing.T) {
 		follower := g.getOthers(leader)[2]
 		g.stopUntilCompacted(follower)
 		for _, stalled := range append(g.getOthers(leader)[:seed%2], leader) {
-			stallTransfers(stalled, &stalled.findPeer(follower.name).follower.upload,
-				func(upload *snapshotUpload) bool { return upload.isReading })
+			stallTransfers(stalled, func() snapshot.Progress { return stalled.uploader.GetProgress(follower.group.Self) })
 		}
 		g.start(follower)
 		g.waitUntil("recovery", 25*time.Second, func() bool { return follower.Peek() != nil })
@@ -156,9 +161,9 @@ func TestHandoverSkipsAStalledFollower(t *testing.T) {
 			stallDisk(replica)
 			g.submitNext(g.findLeader())
 		case "state":
-			replica.env = newStalledCommitEnvironment(replica)
+			replica.env.Environment = newStalledCommitEnvironment(replica)
 			defer g.startLoad(20 * time.Millisecond)()
-			g.waitUntil("stall", 10*time.Second, replica.isCommitBehind)
+			g.waitUntil("stall", 10*time.Second, replica.committer.IsBehind)
 		case "close":
 			g.world.Post(replica.name, replica.Close)
 		}
@@ -173,14 +178,14 @@ func TestHandoverSkipsAStalledFollower(t *testing.T) {
 						})
 						g.checkConvergence()
 						leader := g.waitForLeader()
-						term, stalled := leader.hardState.Term, g.getOthers(leader)[0]
+						term, stalled := leader.node.GetTerm(), g.getOthers(leader)[0]
 						injectFault(g, stalled, followerFault)
 						g.commitNext()
 						injectFault(g, leader, leaderFault)
 						successor := g.waitForSuccessor(leader, 3*time.Second)
-						if successor == stalled || successor.hardState.Term != term+1 {
+						if successor == stalled || successor.node.GetTerm() != term+1 {
 							t.Fatalf("%s leads term %d after term %d; %s is stalled",
-								successor.name, successor.hardState.Term, term, stalled.name)
+								successor.name, successor.node.GetTerm(), term, stalled.name)
 						}
 					})
 				})
@@ -196,12 +201,12 @@ func TestStalledLeaderSkipsAFollowerThatAppliesButDoesNotWrite(t *testing.T) {
 		})
 		g.checkConvergence()
 		leader := g.waitForLeader()
-		leader.env = newStalledCommitEnvironment(leader)
+		leader.env.Environment = newStalledCommitEnvironment(leader)
 		g.startLoad(20 * time.Millisecond)
-		g.waitUntil("stall", 20*time.Second, leader.isCommitBehind)
+		g.waitUntil("stall", 20*time.Second, leader.committer.IsBehind)
 		follower := g.getOthers(leader)[0]
 		syncCount := follower.counters.LogSyncs
-		follower.env = stalledJobEnvironment{follower.env, func() bool {
+		follower.env.Environment = stalledJobEnvironment{follower.env.Environment, func() bool {
 			isLogWrite := follower.counters.LogSyncs != syncCount
 			syncCount = follower.counters.LogSyncs
 			return isLogWrite

@@ -3,6 +3,7 @@ package ledger
 import (
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/ledger/raftlog"
 	"github.com/fallowmere/hopgate/internal/share"
 	"github.com/fallowmere/hopgate/internal/stage"
 	"github.com/fallowmere/hopgate/internal/statemachine"
@@ -10,10 +11,12 @@ import (
 )
 
 // A transaction is refused when applying lags finality by its submitter's limit. Agents are refused
-// last, because their transactions reduce the backlog of the whole network.
+// last, because their transactions reduce the backlog of the whole network. A light client is no
+// cause of the lag, and is refused after the other clients.
 const (
-	maxClientApplyLag = time.Second
-	maxAgentApplyLag  = 3 * time.Second
+	maxClientApplyLag      = time.Second
+	maxLightClientApplyLag = 2500 * time.Millisecond
+	maxAgentApplyLag       = 3 * time.Second
 )
 
 // reportFlushDelay is the time from a refusal whose record is postponed to Machine.FlushReports.
@@ -25,8 +28,8 @@ const reportFlushDelay = time.Second
 func (r *Replica) Submit(transaction []byte, done func(response []byte, err *ir.Error)) {
 	isOffered := false
 	refuse := func(refusal *ir.Error) { done(nil, refusal) }
-	r.runEvent(func() {
-		if r.isLeading() || ir.IsRevisionTransaction(transaction) && r.proposer.witnesses.acceptsRevisions() {
+	r.env.RunEvent(func() {
+		if r.isLeading() || ir.IsRevisionTransaction(transaction) && r.proposer.witnesses.AcceptsRevisions() {
 			r.proposer.offerTransaction(submission{transaction: transaction, done: done, refuse: refuse})
 		} else {
 			refuse(r.newNotLeaderError())
@@ -34,16 +37,16 @@ func (r *Replica) Submit(transaction []byte, done func(response []byte, err *ir.
 		isOffered = true
 	})
 	if !isOffered {
-		refuse(r.newUnavailableError("is stopping or reloading its state"))
+		refuse(r.group.NewUnavailableError("is stopping or reloading its state"))
 	}
 }
 
 func (r *Replica) newNotLeaderError() *ir.Error {
-	if r.leader == nil || r.leader == r.self {
-		return ir.Errorf(ir.CodeNotLeader, "replica %s knows no serving leader of ledger %d; retry shortly", r.self.name, r.config.Ledger)
+	if r.node.GetLeader() == nil || r.node.IsLeader() {
+		return ir.Errorf(ir.CodeNotLeader, "replica %s knows no serving leader of ledger %d; retry shortly", r.group.Self.Name, r.config.Ledger)
 	}
 	return ir.Errorf(ir.CodeNotLeader, "replica %s does not lead ledger %d; send the request to %s",
-		r.self.name, r.config.Ledger, r.leader.name)
+		r.group.Self.Name, r.config.Ledger, r.node.GetLeader().Name)
 }
 
 // admitTransaction adds a transaction to the open block or returns its refusal. done is nil for an
@@ -63,11 +66,11 @@ func (r *Replica) admitWith(admit admitFunction, transaction []byte, done func([
 	if len(transaction) > ir.MaxTransactionSize {
 		return ir.Errorf(ir.CodeTooLarge, "transaction of %d bytes exceeds the limit of %d", len(transaction), ir.MaxTransactionSize)
 	}
-	if p.scan.isRunning() {
+	if r.scan.IsRunning() {
 		return ir.Errorf(ir.CodeOverloaded, "the new leader of ledger %d has %d more pending log entries to read; retry later",
-			r.config.Ledger, p.scan.endIndex-p.scan.index)
+			r.config.Ledger, r.scan.GetRemainingCount())
 	}
-	if err := r.checkTimeLag(); err != nil {
+	if err := r.proposer.witnesses.CheckTimeLag(); err != nil {
 		return err
 	}
 	now := r.env.Elapsed()
@@ -76,7 +79,7 @@ func (r *Replica) admitWith(admit admitFunction, transaction []byte, done func([
 	if err := p.checkLoad(submitter, len(transaction), done != nil); err != nil {
 		return err
 	}
-	admission := p.admitOrRecheck(admit, transaction, r.getBlockTime(now))
+	admission := p.admitOrRecheck(admit, transaction, p.getBlockTime(now))
 	if err := r.checkUnprovenBlocks(admission.Incarnation); err != nil {
 		return err
 	}
@@ -103,7 +106,10 @@ func (p *proposer) checkLoad(submitter string, size int, isClient bool) *ir.Erro
 		maxBytes, maxLag = 2*maxBytes, maxAgentApplyLag
 	} else if len(p.proposals) > 0 {
 		// With slow disks, the late blocks are uncommitted and so not in the pipeline.
-		lag = max(lag, r.getQuorumTime()-p.proposals[0].finalAt)
+		lag = max(lag, r.clock.GetQuorumTime()-p.proposals[0].finalAt)
+	}
+	if isClient && submitter != "" && p.recentBytes.IsLight(submitter) {
+		maxLag = maxLightClientApplyLag
 	}
 	if p.uncommittedBytes >= maxBytes || lag > maxLag || isClient && !p.hasRoom(submitter, size, maxBytes) {
 		r.counters.OverloadRefusals++
@@ -127,7 +133,7 @@ func (p *proposer) flushReports() {
 	if p.reportsDueAt == 0 || p.reportsDueAt > now {
 		return
 	}
-	reports, hasMore := p.replica.machine.FlushReports(p.replica.getBlockTime(now))
+	reports, hasMore := p.replica.machine.FlushReports(p.getBlockTime(now))
 	if p.reportsDueAt = 0; hasMore {
 		p.reportsDueAt = now + reportFlushDelay
 	}
@@ -147,7 +153,7 @@ func (p *proposer) includeOwnTransaction(transaction []byte, timing statemachine
 
 // addTransaction adds what the machine has admitted at the monotonic time now to the open block. No block is due by then.
 func (p *proposer) addTransaction(admission *statemachine.Admission, waiting waiter, now time.Duration) {
-	r, timing, size := p.replica, &admission.Timing, getEncodedSize(admission.Include)
+	r, timing, size := p.replica, &admission.Timing, raftlog.GetEncodedSize(admission.Include)
 	if !timing.IsImmediate { // The finality delay starts no earlier than the end of Admit.
 		now = r.env.Elapsed()
 		p.closeDueBlocks(now)
@@ -158,6 +164,7 @@ func (p *proposer) addTransaction(admission *statemachine.Admission, waiting wai
 	if waiting.done != nil {
 		waiting.size = uint64(size)
 		p.uncommittedShares.Add(waiting.submitter, waiting.size)
+		p.recentBytes.Add(waiting.submitter, waiting.size, now)
 	}
 	p.uncommittedBytes += size
 	added := openTransaction{data: admission.Include, work: admission.Work, waiter: waiting}
@@ -166,8 +173,8 @@ func (p *proposer) addTransaction(admission *statemachine.Admission, waiting wai
 		added.hasMessages, added.admission = hasMessages, stage.Admission{Origin: origin, AdmittedAt: now}
 	}
 	timing.HasNoOutput = timing.HasNoOutput && !admission.EndsBlock && p.openBlock.mayOvertake(timing.OrderKey) &&
-		r.machine.HasRulesV4() && !p.witnesses.isBlocking()
-	p.openBlock.addTransaction(added, timing, p.scheduler.AddTransaction(timing, admission.Work, now, r.getBlockTime(now)))
+		r.machine.HasRulesV4() && !p.witnesses.IsBlocking()
+	p.openBlock.addTransaction(added, timing, p.scheduler.AddTransaction(timing, admission.Work, now, p.getBlockTime(now)))
 	if timing.IsImmediate || admission.EndsBlock {
 		p.closeBlock(now, timing.HasNoOutput)
 	}

@@ -9,7 +9,7 @@ import (
 
 func TestBlockRateFollowsTheLoadOfTheMembersMachines(t *testing.T) {
 	t.Parallel()
-	g := newTestGroup(t, 1, 4, func(config *Config) {
+	g := newTestGroup(t, 1, 6, func(config *Config) {
 		config.BlockInterval, config.GetHost = 50, func(name string) string { return name }
 	})
 	g.waitForLeader()
@@ -19,7 +19,7 @@ func TestBlockRateFollowsTheLoadOfTheMembersMachines(t *testing.T) {
 		leaderLoad        actor.Load
 		busyFollowerCount int
 		expectedCount     uint64
-	}{{busy, 3, 100}, {calm, 1, 200}, {calm, 2, 100}} {
+	}{{calm, 1, 200}, {calm, 2, 100}, {busy, 5, 50}, {calm, 1, 200}} {
 		leader := g.findLeader()
 		for index, follower := range g.getOthers(leader) {
 			if g.world.SetLoad(follower.name, calm); index < test.busyFollowerCount {

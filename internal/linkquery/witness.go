@@ -21,7 +21,7 @@ func (h Head) append(buffer []byte) []byte {
 	return buffer
 }
 
-// GetHead returns the ledger's Head. A ledger of an earlier release fails with ir.CodeMalformed.
+// GetHead returns the ledger's Head.
 func (c *Client) GetHead(done func(Head, *ir.Error)) {
 	call(c, []byte{Version, kindHead}, func(reader *wire.Reader) Head {
 		head := Head{ObservedHeight: reader.Uint()}
@@ -32,8 +32,7 @@ func (c *Client) GetHead(done func(Head, *ir.Error)) {
 	}, done)
 }
 
-// ListWitnessedCheckpoints returns the certified checkpoints of neighbour that the ledger retains. A ledger of an
-// earlier release fails with ir.CodeMalformed.
+// ListWitnessedCheckpoints returns the certified checkpoints of neighbour that the ledger retains.
 func (c *Client) ListWitnessedCheckpoints(neighbour ir.LedgerID, done func([]*ir.CheckpointTransaction, *ir.Error)) {
 	read := func(reader *wire.Reader) *ir.CheckpointTransaction {
 		decoded, _ := ir.DecodeTransaction(reader.Blob())

@@ -35,6 +35,8 @@ type advertisement struct {
 	reports   []ir.LinkReport
 	// serial is the value of database.serial after its insertion.
 	serial uint64
+	// floodSerial is the serial of the ledger's last advertisement, up to this one, that every neighbour needs.
+	floodSerial uint64
 }
 
 func (a *advertisement) appendSignedFields(buffer []byte) []byte {

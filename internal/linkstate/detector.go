@@ -116,15 +116,25 @@ func (d *detector) recordSample(current sample) {
 	switch {
 	case isStalled:
 		d.setFault(ir.LinkStalled, stoppedHoldTickCount)
+		d.lateTickCount = 0
 	case d.fault.IsStopped() && isBlocked:
 	case d.lateTickCount >= slowTickCount && (!isBlocked || d.hasLateEnd):
-		d.setFault(ir.LinkSlow, slowHoldTickCount)
+		if d.setFault(ir.LinkSlow, slowHoldTickCount); d.lateTickCount >= lateStalledTickCount {
+			d.holdTickCount = max(d.holdTickCount, slowHoldTickCount) // A link that lacks capacity may stop first.
+		}
 	case d.fault == 0:
 		d.relapseTicksLeft = max(d.relapseTicksLeft-1, 0)
 	case d.normalTickCount >= d.holdTickCount:
 		d.fault, d.relapseTicksLeft = 0, relapseTickCount
 	default:
 		d.fault, d.delay = ir.LinkSlow, min(d.delay, current.estimateWait(previous, reportedDelay))
+	}
+}
+
+// resumeHoldDown continues the hold-down that a previous leader began elapsed ago. One that may be that of a stop is dropped.
+func (d *detector) resumeHoldDown(elapsed ir.Duration) {
+	if tickCount := int(elapsed.Std() / tickInterval); d.fault == 0 && tickCount > stoppedHoldTickCount+ticksPerSecond && tickCount < slowHoldTickCount {
+		d.fault, d.holdTickCount, d.normalTickCount = ir.LinkSlow, slowHoldTickCount, tickCount
 	}
 }
 

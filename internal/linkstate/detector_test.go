@@ -92,3 +92,18 @@ func TestLinkThatAdvancesInBurstsStopsOnce(t *testing.T) {
 		t.Fatalf("a pause of %d ticks gives the fault %s, expected stalled", lateStalledTickCount, d.fault)
 	}
 }
+
+func TestStalledLinkThatDoesNotCatchUpHasTheLongHoldDown(t *testing.T) {
+	for step, expected := range map[ir.Duration]int{100: slowHoldTickCount, -100: stoppedHoldTickCount} {
+		var d detector
+		for index := range lateStalledTickCount {
+			d.recordSample(sample{deliveryQueue: {delay: ir.Duration(2000 + 500*index)}})
+		}
+		for range lateStalledTickCount {
+			feedDelays(&d, d.last.getDelay()+step)
+		}
+		if tickCount := countHoldTicks(&d); tickCount != expected {
+			t.Errorf("with steps of %d ms the hold-down has %d ticks, expected %d", step, tickCount, expected)
+		}
+	}
+}

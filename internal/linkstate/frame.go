@@ -47,6 +47,8 @@ type heartbeat struct {
 	// advertisements are those of the sender's database with a serial above afterSerial, up to lastSerial.
 	afterSerial, lastSerial uint64
 	advertisements          []*advertisement
+	// tickLevel is what the sender asks of the receiver's schedule, or 0. It counts if the sender is wide.
+	tickLevel byte
 	// links are those from the receiver to the sender.
 	links []linkProgress
 }
@@ -60,7 +62,7 @@ func (h *heartbeat) encode() []byte {
 	for _, counter := range h.listCounters() {
 		frame = wire.AppendUint(frame, *counter)
 	}
-	frame = wire.AppendUint(wire.AppendBool(frame, h.isSearching), len(h.links))
+	frame = wire.AppendUint(append(wire.AppendBool(frame, h.isSearching), h.tickLevel), len(h.links))
 	for _, progress := range h.links {
 		frame = wire.AppendUint(wire.AppendUint(frame, progress.link), progress.Sequence)
 		frame = wire.AppendUint(wire.AppendUint(frame, progress.ClaimedHeight), progress.Overdue)
@@ -87,7 +89,7 @@ func decodeHeartbeat(frame []byte) (*heartbeat, error) {
 	for _, counter := range decoded.listCounters() {
 		*counter = reader.Uint()
 	}
-	decoded.isSearching = reader.Bool()
+	decoded.isSearching, decoded.tickLevel = reader.Bool(), reader.Byte()
 	decoded.links = make([]linkProgress, reader.Count(minProgressSize))
 	for index := range decoded.links {
 		decoded.links[index] = linkProgress{ir.ReadLinkID(reader), Progress{

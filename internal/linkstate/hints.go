@@ -16,16 +16,9 @@ const minOutageDuration = 5 * ir.Second
 // maxBacklogGrowth is how far the delay of an outage's backlog may rise again before it counts as an overload.
 const maxBacklogGrowth = 5 * ir.Second
 
-// scheduleHintTick measures the queues again halfway between two ticks.
-func (s *session) scheduleHintTick() {
-	s.monitor.env.After(tickInterval/2, func() {
-		s.runEvent(func() {
-			if s.measureQueues(); s.advertiseState() {
-				s.scheduleFlush()
-			}
-		})
-	})
-}
+// Every leader verifies each advertisement, so hints about the ordinary delays of busy machines would saturate them. Those
+// delays grow with the ticks, and the hint of a link needs minHintTickCount of them.
+const minHintTickCount = 3
 
 // measureQueues sets s.hints. A link that is stopped has an outage, and no hint.
 func (s *session) measureQueues() {
@@ -33,14 +26,17 @@ func (s *session) measureQueues() {
 	previous := s.hints
 	s.noteOutages()
 	s.hints = nil
-	addHint := func(hint congestion.Hint) {
-		if hint.Delay >= congestion.MinDelay && len(s.hints) < maxReportCount {
+	_, interval := s.monitor.GetNextTick()
+	minLinkDelay := min(max(congestion.MinDelay, minHintTickCount*ir.Duration(interval.Milliseconds())), maxNormalDelay)
+	addHint := func(hint congestion.Hint, minDelay ir.Duration) {
+		if hint.Delay >= minDelay && len(s.hints) < maxReportCount {
 			hint.Ledger, hint.Arrivals = self, s.gateway.GetArrivals(hint.Link, s.now)
 			s.hints = append(s.hints, hint)
 		}
 	}
 	addLag := func(kind congestion.Kind, lag statemachine.Lag, position *uint64) {
-		addHint(congestion.Hint{Queue: congestion.Queue{Kind: kind}, Time: s.now, Delay: lag.Delay, IsBlocked: lag.Position == *position})
+		addHint(congestion.Hint{Queue: congestion.Queue{Kind: kind}, Time: s.now, Delay: lag.Delay, IsBlocked: lag.Position == *position},
+			congestion.MinDelay)
 		*position = lag.Position
 	}
 	commit, apply := s.monitor.GetLags()
@@ -60,7 +56,7 @@ func (s *session) measureQueues() {
 					addHint(congestion.Hint{
 						Queue: congestion.Queue{Kind: kind, Link: link.id}, Time: peer.heardAt, Delay: link.sample[queue].delay,
 						IsBlocked: link.backlogDelay > 0 || link.sample[queue].position == link.hinted[queue].position,
-					})
+					}, minLinkDelay)
 				}
 				link.hinted = link.sample
 			case peer.silentTickCount < searchTickCount:
@@ -69,7 +65,7 @@ func (s *session) measureQueues() {
 		}
 	}
 	s.measuredAt = s.now
-	limits.SetHints(self, s.hints, s.now)
+	limits.SetHints(self, s.appendCPUHint(slices.Clip(s.hints)), s.now)
 	limits.Advance(s.now)
 }
 

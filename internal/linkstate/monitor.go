@@ -15,6 +15,7 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 	"github.com/fallowmere/hopgate/signature"
+	"time"
 )
 
 // Replica is the part of ledger.Replica that a Monitor uses.
@@ -26,6 +27,12 @@ type Replica interface {
 	GetTime() ir.Time
 	// GetLags returns how late a leader commits and applies blocks.
 	GetLags() (commit, apply statemachine.Lag)
+	// GetNextTick returns the time until a leader's next block for new messages, and between such blocks.
+	GetNextTick() (delay, interval time.Duration)
+	// GetMedianUtilization returns the CPU utilization of the median machine of a leader's followers, or 0 on one machine.
+	GetMedianUtilization() float64
+	// ExchangeTickLevels takes the level of ticks that the neighbours ask of a leader, and returns the one that it asks.
+	ExchangeTickLevels(receiverLevel int) (senderLevel int)
 	// Inspect calls visit with the machine, which is a Gateway, or with nil.
 	Inspect(visit func(machine statemachine.Machine)) (isComplete bool)
 	// Include adds a leader's own transaction to its next block, and reports whether it could.

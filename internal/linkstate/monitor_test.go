@@ -27,6 +27,8 @@ type fixture struct {
 	monitor  *Monitor
 	included []ir.LinkReport
 	limits   congestion.Table
+	// receiverLevel is the last argument of ExchangeTickLevels.
+	receiverLevel int
 }
 
 func (*fixture) Start()                                                 {}
@@ -39,6 +41,8 @@ func (*fixture) GetInboundProgress(ir.LinkID, ir.Time) Progress         { return
 func (*fixture) GetNextBatchTime(ir.LinkID, uint64) ir.Time             { return 0 }
 func (*fixture) FindLastBatch(ir.LinkID, uint64) uint64                 { return 0 }
 func (*fixture) ListLinkReports() []ir.LinkReport                       { return nil }
+func (*fixture) GetNextTick() (_, _ time.Duration)                      { return }
+func (*fixture) GetMedianUtilization() float64                          { return 0 }
 func (*fixture) GetLags() (_, _ statemachine.Lag)                       { return }
 func (*fixture) SetPendingFaults([]ir.LinkID, ir.Time)                  {}
 func (*fixture) SetCurrentLoad(ir.LoadReport)                           {}
@@ -50,6 +54,11 @@ func (f *fixture) GetRegistry() *registry.Registry                      { return
 func (f *fixture) Inspect(visit func(statemachine.Machine)) bool {
 	visit(f)
 	return true
+}
+
+func (f *fixture) ExchangeTickLevels(receiverLevel int) int {
+	f.receiverLevel = receiverLevel
+	return 2
 }
 
 func (f *fixture) Include(transaction []byte) bool {

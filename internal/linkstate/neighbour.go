@@ -17,17 +17,20 @@ type neighbour struct {
 	ledger ir.LedgerID
 	links  []*outboundLink
 
-	// leader, session and isSearching are those of the last heartbeat, which arrived at heardAt. Before the first,
+	// leader, session, isSearching and tickLevel are those of the last heartbeat, which arrived at heardAt. Before the first,
 	// heardAt is when this leader began to wait for one.
 	leader      string
 	session     uint64
 	isSearching bool
+	tickLevel   byte
 	heardAt     ir.Time
 	// silentTickCount counts the ticks since then, and indirectTickCount those since one that no follower forwarded.
 	silentTickCount, indirectTickCount int
 
 	// sentSerial and acknowledgedSerial are of this leader's database, and receivedSerial is of the neighbour's.
 	sentSerial, acknowledgedSerial, receivedSerial uint64
+	// urgentSerial is that of the last advertisement that should not wait for the next tick's heartbeat.
+	urgentSerial uint64
 }
 
 // outboundLink is a link to a neighbour.
@@ -81,11 +84,11 @@ func (n *neighbour) countTick(hasLateEnd bool) {
 func (s *session) sendHeartbeat(peer *neighbour, afterSerial uint64) {
 	sent := heartbeat{
 		ledger: s.monitor.config.Ledger, session: s.id, isSearching: peer.indirectTickCount >= searchTickCount,
-		acknowledgedSession: peer.session, acknowledgedSerial: peer.receivedSerial,
+		acknowledgedSession: peer.session, acknowledgedSerial: peer.receivedSerial, tickLevel: s.tickLevel,
 	}
 	if peer.isReachable() {
 		sent.afterSerial, sent.lastSerial, peer.sentSerial = afterSerial, s.database.serial, s.database.serial
-		sent.advertisements = s.database.listAfter(afterSerial)
+		sent.advertisements = s.listAdvertisements(peer, afterSerial)
 	}
 	for _, link := range peer.links {
 		inbound := link.id.Reverse()
@@ -132,7 +135,7 @@ func (s *session) receiveHeartbeat(from string, frame []byte, isDirect bool) err
 		peer.sentSerial, peer.acknowledgedSerial, peer.receivedSerial = 0, 0, 0
 	}
 	peer.leader, peer.session, peer.isSearching = from, received.session, received.isSearching
-	peer.heardAt, peer.silentTickCount = s.now, 0
+	peer.heardAt, peer.silentTickCount, peer.tickLevel = s.now, 0, received.tickLevel
 	if isDirect {
 		peer.indirectTickCount = 0
 	}
@@ -190,7 +193,7 @@ func (s *session) acceptAdvertisements(received []*advertisement) (isComplete bo
 		} else if invalid := candidate.verify(s.registry.Network(), epoch, s.monitor.config.Signatures, s.now); invalid != nil {
 			err = invalid
 		} else {
-			s.database.insert(candidate)
+			s.addAdvertisement(candidate)
 			s.acceptHints(candidate)
 			s.scheduleFlush()
 		}

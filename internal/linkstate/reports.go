@@ -62,6 +62,19 @@ func (s *session) getHeldSince(link *outboundLink) ir.Time {
 	return cmp.Or(s.gateway.GetNextBatchTime(link.id, link.sample[queue].position), finalTime)
 }
 
+// resumeHoldDowns runs before a new leader's first advertisement. It could not find those faults again, because their
+// links have no traffic.
+func (s *session) resumeHoldDowns() {
+	previous := s.database.byLedger[s.monitor.config.Ledger]
+	for _, peer := range s.neighbours {
+		for _, link := range peer.links {
+			if report := previous.findReport(link.id); report.Fault == ir.LinkSlow && report.Delay == 0 {
+				link.detector.resumeHoldDown(s.now.Sub(report.Time) - ir.Duration(s.tickCount)*ir.Duration(tickInterval.Milliseconds()))
+			}
+		}
+	}
+}
+
 // advertiseState signs a new advertisement if the database's differs from this leader's view. A new leader waits for
 // firstAdvertisementTickCount, because the absence of a fault is no evidence before.
 func (s *session) advertiseState() (isSigned bool) {
@@ -84,7 +97,7 @@ func (s *session) advertiseState() (isSigned bool) {
 	if next.sign(s.registry, config.Keyring) != nil {
 		return false // The replica logs that it lacks its key.
 	}
-	s.database.insert(next)
+	s.addAdvertisement(next)
 	s.logChanges(previous, next)
 	return true
 }

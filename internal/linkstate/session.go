@@ -28,8 +28,9 @@ type session struct {
 	registry *registry.Registry
 	now      ir.Time
 
-	// neighbours is derived from neighboursRegistry.
+	// neighbours and floodTrees are derived from neighboursRegistry.
 	neighbours         []*neighbour
+	floodTrees         floodTrees
 	neighboursRegistry *registry.Registry
 	// tickCount counts the ticks under rules version 4.
 	tickCount int
@@ -47,6 +48,8 @@ type session struct {
 
 	// busyTicksLeft is positive while the leader is busy.
 	busyTicksLeft int
+	// tickLevel is that of this leader's heartbeats.
+	tickLevel byte
 	// load is the last result of summarizeLoad, and loggedLoad this session's last report in the log, or nil.
 	load       ir.LoadReport
 	loggedLoad *ir.LoadReport
@@ -83,12 +86,18 @@ func (s *session) runEvent(handle func()) {
 	})
 }
 
-// updateNeighbours follows the registry. A ledger with earlier rules may run a release that sends no heartbeats.
+// hasHeartbeats is false for a ledger with earlier rules, which may run a release that sends none.
+func hasHeartbeats(profile *registry.Profile) bool {
+	return !profile.Link.Removed && profile.From.HasRulesV4() && profile.To.HasRulesV4()
+}
+
+// updateNeighbours follows the registry.
 func (s *session) updateNeighbours() {
 	previous, isRevision := s.neighbours, s.neighboursRegistry != nil
 	s.neighbours, s.neighboursRegistry = nil, s.registry
+	s.floodTrees = newFloodTrees(s.registry, s.monitor.config.Ledger)
 	for _, profile := range s.registry.GetOutbound(s.monitor.config.Ledger) {
-		if profile.Link.Removed || !profile.From.HasRulesV4() || !profile.To.HasRulesV4() {
+		if !hasHeartbeats(profile) {
 			continue
 		}
 		peer := findNeighbour(s.neighbours, profile.To.ID)
@@ -115,13 +124,15 @@ func (s *session) handleTick() {
 		return
 	}
 	s.monitor.env.After(tickInterval, s.handleTick)
-	s.scheduleHintTick()
 	s.runEvent(func() {
-		s.tickCount++
+		if s.tickCount++; s.tickCount == firstAdvertisementTickCount {
+			s.resumeHoldDowns()
+		}
 		for _, peer := range s.neighbours {
 			peer.countTick(s.hasLateEnd(peer))
 		}
 		s.measureCPU()
+		s.exchangeTickLevels()
 		s.measureQueues()
 		s.advertiseState()
 		s.reportLoad()
@@ -140,12 +151,12 @@ func (s *session) scheduleFlush() {
 	env := s.monitor.env
 	s.isFlushDue = true
 	env.After(max(s.nextFlushAt-env.Elapsed(), 0), func() {
-		s.isFlushDue, s.nextFlushAt = false, env.Elapsed()+minFlushInterval
+		s.isFlushDue, s.nextFlushAt = false, env.Elapsed()+s.getFlushInterval()
 		s.runEvent(func() {
 			s.reportLoad()
 			s.logReports()
 			for _, peer := range s.neighbours {
-				if peer.isReachable() && peer.sentSerial < s.database.serial {
+				if peer.isReachable() && peer.sentSerial < peer.urgentSerial {
 					s.sendHeartbeat(peer, peer.sentSerial)
 				}
 			}

@@ -26,7 +26,7 @@ const (
 )
 
 // kernelCounters reads Linux's counters. Hundreds of processes on a machine do that every second, so it parses
-// only the fields that it needs: package procfs takes several times as long (journal/adaptive-ticks.md).
+// only the fields that it needs: package procfs takes several times as long (journal/decisions/adaptive-ticks.md).
 type kernelCounters struct {
 	buffer []byte
 	// threadPaths are the schedstat files of the threads, as of the time when the runtime had threadCount.
@@ -117,6 +117,7 @@ func sumAffinity(statistics []byte, mask *unix.CPUSet) (name string, sum limit) 
 			names = append(names, label...)
 			sum.cores++
 			sum.idleTime += time.Duration(parseField(counters, 3)+parseField(counters, 4)) * clockTick
+			sum.stolenTime += time.Duration(parseField(counters, 7)) * clockTick
 		}
 	}
 	return string(names), sum

@@ -16,9 +16,9 @@ const meanPeriod = 10 * time.Second
 // limit is a bound of the process's CPU: its affinity mask, or the quota of a control group.
 type limit struct {
 	cores float64
-	// A quota counts usedTime, and an affinity mask idleTime.
-	isQuota            bool
-	idleTime, usedTime time.Duration
+	// A quota counts usedTime, and an affinity mask idleTime and stolenTime.
+	isQuota                        bool
+	idleTime, usedTime, stolenTime time.Duration
 }
 
 // getIdleCores returns the mean number of idle cores during the interval since previous.
@@ -46,7 +46,7 @@ func (r *reading) getLoadSince(previous *reading) actor.Load {
 		RunQueueRatio:    divideTimes(max(r.runQueueTime-previous.runQueueTime, 0), cpuTime),
 		LoopBusyFraction: min(divideTimes(r.loopBusyTime-previous.loopBusyTime, interval), 1),
 	}
-	var cores, idleCores float64
+	var cores, idleCores, stolenFraction float64
 	for name, bound := range r.limits {
 		before, ok := previous.limits[name]
 		if !ok || interval <= 0 {
@@ -56,9 +56,12 @@ func (r *reading) getLoadSince(previous *reading) actor.Load {
 			cores, idleCores = bound.cores, bound.cores
 		}
 		cores, idleCores = min(cores, bound.cores), min(idleCores, bound.getIdleCores(before, interval))
+		if !bound.isQuota {
+			stolenFraction = min(max(divideTimes(bound.stolenTime-before.stolenTime, interval)/bound.cores, 0), 1)
+		}
 	}
 	if cores > 0 {
-		load.Cores, load.Utilization = cores, 1-idleCores/cores
+		load.Cores, load.Utilization, load.StolenFraction = cores, 1-idleCores/cores, stolenFraction
 	}
 	return load
 }

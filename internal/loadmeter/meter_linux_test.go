@@ -14,7 +14,7 @@ import (
 )
 
 // newReading returns the counters after seconds, on cores 1 and 2 of a machine whose cores are 100, 50 and 80% idle.
-// The parent of the process's control group has quota and uses 0.6 cores.
+// Core 1 has 25% of stolen time. The parent of the process's control group has quota and uses 0.6 cores.
 func newReading(seconds int, quota string) reading {
 	var mask unix.CPUSet
 	mask.Set(1)
@@ -51,7 +51,7 @@ func TestUtilizationIsThatOfTheTightestLimit(t *testing.T) {
 			t.Errorf("the first load is %+v, expected zero", meter.GetLoad())
 		}
 		meter.addReading(newReading(20, quota))
-		expected.OwnCores, expected.RunQueueRatio, expected.LoopBusyFraction = 0.1, 2, 0.25
+		expected.StolenFraction, expected.OwnCores, expected.RunQueueRatio, expected.LoopBusyFraction = 0.125, 0.1, 2, 0.25
 		load := meter.GetLoad()
 		if load.Utilization = math.Round(load.Utilization*1000) / 1000; load != expected {
 			t.Errorf("the load with quota %s is %+v, expected %+v", quota, load, expected)

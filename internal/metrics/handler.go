@@ -1,5 +1,5 @@
 // Package metrics exports a replica's Prometheus metrics. All but the histograms are
-// computed during a scrape. docs/monitoring.md lists them.
+// computed during a scrape. docs/operate/monitoring.md lists them.
 package metrics
 
 import (

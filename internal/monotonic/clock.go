@@ -3,7 +3,7 @@
 // NTP corrects a wall clock that is behind by running it up to 8% fast, and the system's monotonic clock with it. That
 // would shorten every challenge window. The raw clock is not slewed, but lacks NTP's correction of the oscillator's
 // frequency, which is at most 0.05%. So Clock follows the system's clock, up to 1.001 times the raw clock's rate.
-// journal/clock-lag-and-slew.md has the options.
+// journal/decisions/clock-lag-and-slew.md has the options.
 package monotonic
 
 import (

@@ -50,6 +50,8 @@ type ReplicaStatus struct {
 	IsDrained bool `json:"drained,omitempty"`
 	// IsDiverged is set while the replica does not serve because no majority has its state.
 	IsDiverged bool `json:"diverged,omitempty"`
+	// ProcessToken is random, and differs after each restart of the process.
+	ProcessToken uint64 `json:"process_token,omitempty,string"`
 	// FirstStartToken identifies a process that waits on an empty disk. See FirstStartPath.
 	FirstStartToken uint64 `json:"first_start_token,omitempty,string"`
 }

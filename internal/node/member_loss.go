@@ -4,7 +4,7 @@ import (
 	"encoding/json"
 	"net/http"
 
-	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/ledger/recovery"
 	"github.com/fallowmere/hopgate/internal/netdir"
 )
 
@@ -18,11 +18,11 @@ type lostMember struct {
 }
 
 // getMemberLoss implements ledger.Config.GetMemberLoss.
-func (n *node) getMemberLoss(name string) ledger.MemberLoss {
+func (n *node) getMemberLoss(name string) recovery.MemberLoss {
 	if loss, isDeclared := n.memberLosses.Load(lostMember{name, n.getGeneration(name)}); isDeclared {
-		return loss.(ledger.MemberLoss)
+		return loss.(recovery.MemberLoss)
 	}
-	return ledger.MemberPresent
+	return recovery.MemberPresent
 }
 
 // serveLossDeclaration serves netdir.LossPath.
@@ -47,9 +47,9 @@ func (n *node) serveLossDeclaration(response http.ResponseWriter, request *http.
 		for name, generation := range declaration.Generations {
 			if member := (lostMember{name, generation}); declaration.IsExcludedByAll {
 				n.logger.Warn("the operator has declared a member permanently lost", "member", name)
-				n.memberLosses.Store(member, ledger.MemberLost)
+				n.memberLosses.Store(member, recovery.MemberLost)
 			} else {
-				n.memberLosses.LoadOrStore(member, ledger.MemberExcluded)
+				n.memberLosses.LoadOrStore(member, recovery.MemberExcluded)
 			}
 		}
 	}); err != nil {

@@ -78,11 +78,13 @@ type node struct {
 	loadMeter     loadmeter.Meter
 	// isLeader is set on a replica that led its ledger at its last block.
 	isLeader atomic.Bool
+	// isSpare is ledger.Replica.IsSpare at a block since followLoad last cleared it.
+	isSpare atomic.Bool
 	// newest is the registry with the highest revision that the process has seen.
 	newest atomic.Pointer[registry.Registry]
 	// newestSaved is closed when the attempt to save the revisions of newest has ended. It is nil if none was necessary.
 	newestSaved atomic.Pointer[chan struct{}]
-	// memberLosses maps a lostMember to its ledger.MemberLoss.
+	// memberLosses maps a lostMember to its recovery.MemberLoss.
 	memberLosses sync.Map
 	// isDrained is probe.Status.IsDrained.
 	isDrained atomic.Bool

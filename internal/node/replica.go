@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/fallowmere/hopgate/app"
@@ -118,7 +119,7 @@ func (n *node) newReplica(env actor.Environment, record *registry.Ledger, disk s
 		FinalityDelay: record.FinalityDelay, BlockInterval: record.BlockInterval, TickGroup: schedule.FindGroup(current, record.ID),
 		SavedTime: savedTime, AwaitsClockSync: awaitsClockSync,
 		Disk: disk, Keyring: n.Directory.GetProcessKeyring(n.Name), Verifier: n.signatures, ForceRecovery: n.ForceRecovery,
-		LostReplicas: n.LostReplicas, RestorePermits: &restorePermits{node: n, ledgerName: record.Name},
+		LostReplicas: n.LostReplicas, RestorePermits: n.newRestorePermits(record.Name),
 		GetMemberLoss: n.getMemberLoss, IsDrained: n.isDrained.Load,
 		Open: func(store statemachine.Store) (statemachine.Machine, error) {
 			machine, err := n.openGateway(record.ID, current, store)
@@ -128,13 +129,23 @@ func (n *node) newReplica(env actor.Environment, record *registry.Ledger, disk s
 			n.observeRegistry(machine.GetRegistry())
 			return machine, nil
 		},
+		HasOwnHost: n.hasOwnHost,
 		GetHost:    func(name string) string { return n.newest.Load().GetProcess(name).Host },
 		FindOrigin: func(transaction []byte) (stage.Origin, bool) { return stage.FindOrigin(n.newest.Load(), transaction) },
 		OnBlock: func(machine statemachine.Machine) {
 			_, tickInterval := replica.GetNextTick()
 			n.isLeader.Store(tickInterval > 0)
+			n.isSpare.Store(replica.IsSpare())
 			n.observeRegistry(machine.(inspect.Gateway).GetRegistry())
 		},
+	})
+}
+
+func (n *node) hasOwnHost() bool {
+	current := n.newest.Load()
+	host := current.GetProcess(n.Name).Host
+	return !slices.ContainsFunc(current.Records().Processes, func(other registry.Process) bool {
+		return other.Host == host && other.Name != n.Name
 	})
 }
 
@@ -148,6 +159,7 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) api.Server 
 		GetStatistics: n.runtime.GetStatistics, GetCertificateExpiry: n.credentials.GetExpiry, GetLoad: n.loadMeter.GetMeanLoad,
 		GetBackupTime: func() time.Time { return n.Directory.LoadBackupTime(n.Name) },
 	}
+	processToken := rand.Uint64()
 	serveStatus := http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		var status ledger.Status
 		var witness string
@@ -168,7 +180,7 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) api.Server 
 			ApplicationVersions: app.GetVersionRanges(n.Applications), MinRulesVersion: registry.MinRulesVersion,
 			AwaitedWitness: witness, AwaitsRestore: status.AwaitsRestore, AwaitsClockSync: awaitsClockSync,
 			IsDiverged: status.Digests.DisputedHeight > 0, Incarnation: status.Incarnation, IsElected: status.LeaderName == n.Name,
-			FirstStartToken: status.FirstStartToken, AwaitsPermit: status.AwaitsPermit,
+			FirstStartToken: status.FirstStartToken, AwaitsPermit: status.AwaitsPermit, ProcessToken: processToken,
 			HasOriginalDisk: hasOriginalDisk, IsDrained: n.isDrained.Load(),
 		})
 	})

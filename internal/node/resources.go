@@ -16,8 +16,11 @@ type resources struct {
 	signatureCacheSize int
 	diskCacheBytes     int
 	// A thread that wakes preempts one with a longer time slice, and gets no larger share of the CPU. So the processes
-	// for which messages wait have shorter ones than the kernel's default, which 0 selects (journal/adaptive-ticks.md).
+	// for which messages wait have shorter ones than the kernel's default, which 0 selects (journal/decisions/adaptive-ticks.md).
 	timeSlice, leaderTimeSlice time.Duration
+	// spareNice applies while ledger.Replica.IsSpare. With equal shares, a busy machine starves only its largest
+	// process, which is a leader. A hub's spare follower may forward appends, and keeps its share.
+	spareNice int
 }
 
 var (
@@ -26,7 +29,7 @@ var (
 	}
 	replicaResources = resources{
 		threadCount: 1, heapGrowthPercent: 100, signatureCacheSize: 1 << 14, diskCacheBytes: 8 << 20,
-		leaderTimeSlice: 400 * time.Microsecond,
+		leaderTimeSlice: 400 * time.Microsecond, spareNice: 10,
 	}
 	hubResources = resources{
 		threadCount: 2, heapGrowthPercent: 100, signatureCacheSize: 1 << 16, diskCacheBytes: 32 << 20,

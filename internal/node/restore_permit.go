@@ -2,6 +2,7 @@ package node
 
 import (
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 
@@ -9,17 +10,37 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
-// restorePermits implements ledger.RestorePermits for the ledger called ledgerName.
+// restorePermits implements permit.Store for the ledger called ledgerName.
 type restorePermits struct {
 	node       *node
 	ledgerName string
 	warning    sync.Once
 	// applied is the last argument of MarkApplied.
 	applied ir.Incarnation
+	// spentAtStart is the last incarnation whose permit was spent before this process started.
+	spentAtStart ir.Incarnation
 }
 
+func (n *node) newRestorePermits(ledgerName string) *restorePermits {
+	_, spent := n.Directory.FindRestorePermits(ledgerName)
+	return &restorePermits{node: n, ledgerName: ledgerName, spentAtStart: spent}
+}
+
+// HasRestore accepts a spent permit only if the directory would have recorded that its incarnation has served: every
+// member runs from it, and it is no copy from before that record.
 func (p *restorePermits) HasRestore(incarnation ir.Incarnation) bool {
-	return p.node.Directory.HasRestore(p.ledgerName, incarnation)
+	valid, _ := p.node.Directory.FindRestorePermits(p.ledgerName)
+	return incarnation <= valid ||
+		p.node.Directory.HasRestore(p.ledgerName, max(incarnation, p.spentAtStart+1)) && p.areAllMembersResident()
+}
+
+func (p *restorePermits) areAllMembersResident() bool {
+	current := p.node.newest.Load()
+	residency, err := p.node.Directory.LoadResidency(current)
+	members := current.GetValidators(current.GetLedgerByName(p.ledgerName).ID).Members
+	return err == nil && !slices.ContainsFunc(members, func(name string) bool {
+		return residency.CheckProcess(current.GetProcess(name)) != nil
+	})
 }
 
 func (p *restorePermits) SpendPermit(incarnation ir.Incarnation) (bool, error) {

@@ -12,6 +12,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/actor"
 	"github.com/fallowmere/hopgate/internal/atomicfile"
 	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/ledger/clock"
 	"github.com/fallowmere/hopgate/internal/wire"
 )
 
@@ -37,7 +38,7 @@ type bootTime struct {
 // savedTime is the ledger's time at a reading of the boot clock.
 type savedTime struct {
 	at     bootTime
-	bounds ledger.TimeBounds
+	bounds clock.TimeBounds
 	// isSynchronized shows that the machine has a time service.
 	isSynchronized bool
 }
@@ -62,7 +63,7 @@ func decodeSavedTime(encoded []byte) (savedTime, error) {
 	readDuration := func() time.Duration { return time.Duration(reader.Bounded(math.MaxInt64 / 2)) }
 	saved := savedTime{
 		at:             bootTime{id: string(reader.Blob()), elapsed: readDuration()},
-		bounds:         ledger.TimeBounds{Low: readDuration(), High: readDuration()},
+		bounds:         clock.TimeBounds{Low: readDuration(), High: readDuration()},
 		isSynchronized: version == synchronizedTimeVersion,
 	}
 	if checksum := sha256.Sum256(reader.Since(0)); reader.Hash() != checksum {
@@ -72,7 +73,7 @@ func decodeSavedTime(encoded []byte) (savedTime, error) {
 }
 
 // getBounds returns the ledger's time at now, or nil if the machine has rebooted.
-func (s savedTime) getBounds(now bootTime) *ledger.TimeBounds {
+func (s savedTime) getBounds(now bootTime) *clock.TimeBounds {
 	if now.id != s.at.id || now.elapsed < s.at.elapsed {
 		return nil
 	}
@@ -94,7 +95,7 @@ func (s savedTime) awaitsClockSync(now bootTime, readSync func() (bool, error)) 
 }
 
 // loadSavedTime returns SavedTime and AwaitsClockSync of ledger.Config.
-func (n *node) loadSavedTime() (bounds *ledger.TimeBounds, awaitsClockSync func() bool) {
+func (n *node) loadSavedTime() (bounds *clock.TimeBounds, awaitsClockSync func() bool) {
 	encoded, readErr := os.ReadFile(n.getSavedTimePath())
 	if errors.Is(readErr, fs.ErrNotExist) {
 		return nil, nil

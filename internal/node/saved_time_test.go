@@ -8,12 +8,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/ledger/clock"
 )
 
 func TestSavedTimeCountsOnlyIntactAndWithinOneBoot(t *testing.T) {
 	saved := savedTime{
-		at: bootTime{id: "first", elapsed: time.Minute}, bounds: ledger.TimeBounds{Low: time.Hour, High: time.Hour},
+		at: bootTime{id: "first", elapsed: time.Minute}, bounds: clock.TimeBounds{Low: time.Hour, High: time.Hour},
 	}
 	encoded := saved.encode()
 	if decoded, err := decodeSavedTime(encoded); err != nil || decoded != saved {
@@ -33,7 +33,7 @@ func TestSavedTimeCountsOnlyIntactAndWithinOneBoot(t *testing.T) {
 			t.Errorf("bounds at %v are %v, expected none", now, bounds)
 		}
 	}
-	expected := ledger.TimeBounds{Low: time.Hour + 4999*time.Millisecond, High: time.Hour + 5001*time.Millisecond}
+	expected := clock.TimeBounds{Low: time.Hour + 4999*time.Millisecond, High: time.Hour + 5001*time.Millisecond}
 	bounds := saved.getBounds(bootTime{id: "first", elapsed: 65 * time.Second})
 	if bounds == nil || *bounds != expected {
 		t.Errorf("bounds after 5 s are %v, expected %v", bounds, expected)

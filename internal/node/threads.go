@@ -40,8 +40,8 @@ func (s *threadScaler) updateCount(load actor.Load, interval time.Duration) {
 	}
 }
 
-// followLoad measures the load until ctx ends. It adapts the time slice to the role, and GOMAXPROCS to the load
-// unless the environment variable of that name fixes it.
+// followLoad measures the load until ctx ends. It adapts the time slice and the CPU share to the role, and GOMAXPROCS
+// to the load unless the environment variable of that name fixes it.
 func (n *node) followLoad(ctx context.Context, limits resources) {
 	isFixed, minCount := os.Getenv("GOMAXPROCS") != "", limits.threadCount
 	scaler := threadScaler{count: min(minCount, defaultThreadCount), minCount: minCount, maxCount: defaultThreadCount}
@@ -58,6 +58,11 @@ func (n *node) followLoad(ctx context.Context, limits resources) {
 		if slice != currentSlice {
 			currentSlice = slice
 			setTimeSlice(slice)
+		}
+		if n.isSpare.Swap(false) { // A follower that applies no block may be starving.
+			setSessionNice(limits.spareNice)
+		} else {
+			setSessionNice(0)
 		}
 		if !timeutil.Sleep(ctx, interval) {
 			return

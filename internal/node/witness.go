@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/ledger/witness"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -35,14 +36,14 @@ func (n *node) newSkipWitnessHandler(replica *ledger.Replica) http.Handler {
 		var refusal *ir.Error
 		if err := n.runEvent(request.Context(), func() {
 			for _, blocker := range replica.ListBlockers() {
-				if keepsClockCheck && blocker.Reason == ledger.BlockClock {
+				if keepsClockCheck && blocker.Reason == witness.BlockClock {
 					ids = slices.DeleteFunc(ids, func(id ir.LedgerID) bool { return id == blocker.Ledger })
 				}
 			}
 			if isClockOnly := request.URL.Query().Has("clock_only"); isClockOnly || request.URL.Query().Has("keep_evidence") {
 				ids = slices.DeleteFunc(ids, func(id ir.LedgerID) bool {
-					return !slices.ContainsFunc(replica.ListBlockers(), func(blocker ledger.Blocker) bool {
-						return blocker.Ledger == id && !blocker.IsContradiction() && (!isClockOnly || blocker.Reason == ledger.BlockClock)
+					return !slices.ContainsFunc(replica.ListBlockers(), func(blocker witness.Blocker) bool {
+						return blocker.Ledger == id && !blocker.IsContradiction() && (!isClockOnly || blocker.Reason == witness.BlockClock)
 					})
 				})
 			}

@@ -7,7 +7,8 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/actor"
-	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/ledger/digest"
+	"github.com/fallowmere/hopgate/internal/ledger/witness"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -66,11 +67,11 @@ type LinkFailure struct {
 
 // Replica is the part of a Report that only replicas have. ledger.Status and ledger.DiskStatus describe the fields.
 type Replica struct {
-	RecoveryWait string              `json:"recovery_wait,omitempty"`
-	ClockOffset  time.Duration       `json:"clock_offset_ns,omitempty"`
-	Digests      ledger.DigestStatus `json:"digests,omitzero"`
+	RecoveryWait string        `json:"recovery_wait,omitempty"`
+	ClockOffset  time.Duration `json:"clock_offset_ns,omitempty"`
+	Digests      digest.Status `json:"digests,omitzero"`
 	// Blockers is set on a restarted leader that waits for its witnesses.
-	Blockers []ledger.Blocker `json:"blockers,omitempty"`
+	Blockers []witness.Blocker `json:"blockers,omitempty"`
 	// AwaitsPermit is set on a leader that has refused the revision of its restore.
 	AwaitsPermit bool `json:"awaits_permit,omitempty"`
 	// WasDiskCorrupt is set if the process has erased its data directory because of a checksum error.

@@ -12,7 +12,8 @@ import (
 const (
 	// maxWindow bounds the batches that are submitted and not confirmed as admitted.
 	maxWindow = 128
-	// lossWindow bounds the window after a loss or a takeover, when the receiver may drop every batch.
+	// lossWindow bounds the window after a loss or a takeover, when the receiver may drop every batch. It also lets
+	// the oldest batches of all links reach a new leader before the rest of any one backlog.
 	lossWindow = 12
 	// pollThreshold is the number of such batches at which the receiver is polled before the next tick.
 	pollThreshold = 48
@@ -214,6 +215,7 @@ func (l *link) handleProgress(progress linkquery.Inbound, polled poll) {
 	case head < l.base:
 		// Admitted batches were lost with a leader, or a block refused them.
 		l.clearQueue()
+		l.window = min(l.window, lossWindow)
 	case hasAdvanced:
 		l.dropEntries(int(min(head-l.base, uint64(len(l.entries)))))
 		l.backoff = 0

@@ -10,7 +10,7 @@ import (
 )
 
 // A backlog that is delivered at once overloads the ledgers behind the link, and with them traffic that was not late
-// (journal/backlog-pacing.md). Its speed, in milliseconds of the sender's block time per second, therefore follows the
+// (journal/decisions/backlog-pacing.md). Its speed, in milliseconds of the sender's block time per second, therefore follows the
 // load of those ledgers. minSpeed is above real time, so no load and no report of one can stop a link.
 const (
 	initialSpeed, initialBusySpeed, minSpeed, maxSpeed = 2250, 1400, 1250, 1 << 26

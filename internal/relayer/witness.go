@@ -108,7 +108,7 @@ func (f *witnessFeed) submitTo(id ir.LedgerID) bool {
 }
 
 // readNeighbour passes done the checkpoints that the neighbour with id retains, unless the request fails or another is
-// in progress. A neighbour of an earlier release has none to show.
+// in progress. A malformed answer counts as an empty one.
 func (f *witnessFeed) readNeighbour(id ir.LedgerID, done func(retained []*ir.CheckpointTransaction)) {
 	neighbour, witness := f.getNeighbour(id), f.relayer.getReceiver(id).ledger
 	if neighbour.isReading {

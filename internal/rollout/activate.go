@@ -94,7 +94,7 @@ func activateNewestEpoch(keySet *registry.KeySet, gracePeriod time.Duration) {
 func (o *Operator) reportNewKeys(processes []registry.Process) bool {
 	hosts := o.listBundledHosts(processes)
 	if len(hosts) > 0 {
-		o.Logf("New private keys must reach these hosts: %s. Write each host's bundle with `hopgate bundle --host NAME --output DIRECTORY`, and install it as docs/operations.md describes.", strings.Join(hosts, ", "))
+		o.Logf("New private keys must reach these hosts: %s. Write each host's bundle with `hopgate bundle --host NAME --output DIRECTORY`, and install it as docs/operate/rollouts.md describes.", strings.Join(hosts, ", "))
 	}
 	return len(hosts) > 0
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/fallowmere/hopgate/internal/knownissue"
+	"github.com/fallowmere/hopgate/internal/longtest"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -22,6 +23,7 @@ func addEpochs(t *testing.T, o *Operator, name string, epochCount int) *registry
 }
 
 func TestRotationOfLargeKeySetsTakesSeveralRevisions(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	n := newFakeNetwork(t, 0)
 	status, err := n.runChange(func(o *Operator) error {

@@ -39,7 +39,7 @@ type Ledgers interface {
 	// CheckAuthority is deploy.CheckAuthority.
 	CheckAuthority(ctx context.Context, directory netdir.Directory, current *registry.Registry) error
 	// AnnounceSpentPermit is deploy.AnnounceSpentPermit.
-	AnnounceSpentPermit(ctx context.Context, current *registry.Registry, restored *registry.Ledger, isConsumed bool)
+	AnnounceSpentPermit(ctx context.Context, directory netdir.Directory, current *registry.Registry, restored *registry.Ledger, isConsumed bool)
 	// FetchSigningKeys is deploy.FetchSigningKeys.
 	FetchSigningKeys(ctx context.Context, directory netdir.Directory, process *registry.Process) []ir.PublicKey
 	// FetchStatus is probe.FetchStatus.
@@ -147,8 +147,10 @@ func (apiLedgers) CheckAuthority(ctx context.Context, directory netdir.Directory
 	return deploy.CheckAuthority(ctx, directory, current)
 }
 
-func (l apiLedgers) AnnounceSpentPermit(ctx context.Context, current *registry.Registry, restored *registry.Ledger, isConsumed bool) {
-	deploy.AnnounceSpentPermit(ctx, l.credentials, current, restored, isConsumed)
+func (l apiLedgers) AnnounceSpentPermit(
+	ctx context.Context, directory netdir.Directory, current *registry.Registry, restored *registry.Ledger, isConsumed bool,
+) {
+	deploy.AnnounceSpentPermit(ctx, directory, l.credentials, current, restored, isConsumed)
 }
 
 func (apiLedgers) FetchSigningKeys(

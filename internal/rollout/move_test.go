@@ -10,6 +10,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/fallowmere/hopgate/internal/longtest"
 	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol/standard"
@@ -96,6 +97,7 @@ func (n *fakeNetwork) relayRevisions(source *registry.Registry) {
 }
 
 func TestMoveSurvivesEveryEventAtEveryStep(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	events := map[string]moveEvent{
 		"kill": func(*fakeNetwork, *Operator, netdir.Directory) bool { return true },
 		"late revision": func(n *fakeNetwork, other *Operator, _ netdir.Directory) bool {

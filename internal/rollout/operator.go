@@ -208,16 +208,8 @@ func (o *Operator) saveRevision(ctx context.Context, description string, changes
 	if _, err := o.getSequencer(); err != nil && !o.isOffline {
 		return err
 	}
-	changes.Sequencer = o.move
-	signed, err := o.current.SignRevision(description, changes, o.Directory.GetOperatorKeyring())
+	signed, next, err := o.signRevision(description, changes)
 	if err != nil {
-		return err
-	}
-	next, err := o.current.Apply(signed)
-	if err != nil {
-		return err
-	}
-	if err := o.Protocols.CheckRegistry(next); err != nil {
 		return err
 	}
 	if saveSecrets != nil {
@@ -229,6 +221,21 @@ func (o *Operator) saveRevision(ctx context.Context, description string, changes
 		return err
 	}
 	return o.commitProposal(ctx, next, description)
+}
+
+// signRevision returns the next revision and the registry after it, without saving either.
+func (o *Operator) signRevision(description string, changes registry.Records) (signed []byte, next *registry.Registry, err error) {
+	changes.Sequencer = o.move
+	if signed, err = o.current.SignRevision(description, changes, o.Directory.GetOperatorKeyring()); err != nil {
+		return nil, nil, err
+	}
+	if next, err = o.current.Apply(signed); err != nil {
+		return nil, nil, err
+	}
+	if err := o.Protocols.CheckRegistry(next); err != nil {
+		return nil, nil, err
+	}
+	return signed, next, nil
 }
 
 // install sends each reachable ledger the revisions that it lacks, and then confirms a provisional handover. It skips
@@ -251,7 +258,7 @@ func (o *Operator) install(ctx context.Context) error {
 	if err == nil && !o.isOffline && !slices.ContainsFunc(o.GetStatus().Ledgers, (*LedgerState).isReachable) {
 		err = ir.Errorf(ir.CodeUnavailable, "no ledger answers")
 	}
-	if err = errors.Join(ctx.Err(), err); err != nil {
+	if err = errors.Join(ctx.Err(), err, o.endAppliedPermits()); err != nil {
 		return fmt.Errorf("%w\nRevision %d is saved; finish its rollout with `hopgate registry resume`", err, o.current.Revision())
 	}
 	return o.confirmHandover(ctx)

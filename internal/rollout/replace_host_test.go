@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/fallowmere/hopgate/internal/longtest"
 	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/ir"
@@ -95,6 +96,7 @@ func TestHostReplacementRefusesAnInvalidTarget(t *testing.T) {
 }
 
 func TestHostReplacementSplitsKeySetsThatExceedARevision(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	n := newFakeNetwork(t, 4)
 	for _, name := range []string{"a-validators", "b-validators"} {
 		_, err := n.runChange(func(o *Operator) error {

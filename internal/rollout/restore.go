@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -38,15 +39,19 @@ func (o *Operator) RestoreLedgers(ctx context.Context) ([]registry.Ledger, error
 	if err := o.saveRevision(ctx, description, changes, nil); err != nil {
 		return nil, err
 	}
-	if err := o.install(ctx); err != nil {
-		return nil, err
-	}
-	for _, restored := range changes.Ledgers {
-		if state := o.states[restored.ID]; state != nil && state.isReachable() {
-			err = errors.Join(err, o.Directory.MarkRestoreApplied(restored.Name, restored.Incarnation))
+	return changes.Ledgers, o.install(ctx)
+}
+
+// endAppliedPermits ends the restore permit of each ledger that has confirmed every revision. Replicas of 635ed7f leave
+// it valid, and it would release a backup from before that restore.
+func (o *Operator) endAppliedPermits() (err error) {
+	for _, record := range o.current.Records().Ledgers {
+		state := o.states[record.ID]
+		if record.Incarnation > 0 && state != nil && state.isReachable() && state.Revision >= o.current.Revision() {
+			err = errors.Join(err, o.Directory.MarkRestoreApplied(record.Name, record.Incarnation))
 		}
 	}
-	return changes.Ledgers, err
+	return err
 }
 
 // listRestoredLedgers returns the records of next that start an incarnation.
@@ -73,11 +78,17 @@ func (o *Operator) savePermits(ctx context.Context, restored []registry.Ledger) 
 		state := o.states[record.ID]
 		isSpent := state != nil && state.isReachable()
 		isConsumed := !o.Directory.IsRestorePermitSpent(record.Name, record.Incarnation)
+		if isSpent && isConsumed {
+			processes := netdir.MapReplicaProcesses(o.Ledgers.ListReplicaStatuses(ctx, o.current, record.ID))
+			if err := o.Directory.SaveRestoreProcesses(record.Name, record.Incarnation, processes); err != nil {
+				return err
+			}
+		}
 		if err := o.Directory.SaveRestorePermit(record.Name, record.Incarnation, isSpent); err != nil {
 			return err
 		}
 		if isSpent {
-			o.Ledgers.AnnounceSpentPermit(ctx, o.current, &record, isConsumed)
+			o.Ledgers.AnnounceSpentPermit(ctx, o.Directory, o.current, &record, isConsumed)
 		}
 	}
 	return nil

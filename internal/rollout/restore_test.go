@@ -113,3 +113,21 @@ func TestRestoreHasNoPermitBeforeItsRevisionIsCommitted(t *testing.T) {
 		t.Fatal("the resumed restore has no permit, expected a valid one")
 	}
 }
+
+// The fake ledgers spend no permit, like replicas of 635ed7f.
+func TestRolloutEndsOnlyThePermitOfAnAppliedRestore(t *testing.T) {
+	n := newFakeNetwork(t, 0)
+	n.isDown["b"] = true
+	requireNoError(t, n.restoreLedgers("b"))
+	if n.resume(false); !n.directory.HasRestorePermit("b", 1) {
+		t.Fatal("the permit of a stopped ledger has ended, expected a valid one")
+	}
+	n.isDown["b"], n.isReadOnly["b"] = false, true
+	if n.resume(false); !n.directory.HasRestorePermit("b", 1) {
+		t.Fatal("the permit has ended before b has the revision, expected a valid one")
+	}
+	n.isReadOnly["b"] = false
+	if n.resume(false); n.directory.HasRestore("b", 1) {
+		t.Fatal("the permit can still start incarnation 1, which b has applied")
+	}
+}

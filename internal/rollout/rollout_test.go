@@ -147,7 +147,7 @@ func (n *fakeNetwork) CheckListening(_ context.Context, process *registry.Proces
 	return nil
 }
 
-func (n *fakeNetwork) AnnounceSpentPermit(context.Context, *registry.Registry, *registry.Ledger, bool) {
+func (n *fakeNetwork) AnnounceSpentPermit(context.Context, netdir.Directory, *registry.Registry, *registry.Ledger, bool) {
 }
 
 func (n *fakeNetwork) CheckAuthority(context.Context, netdir.Directory, *registry.Registry) error {

@@ -62,7 +62,7 @@ func (s *LedgerState) recordConflict(current, installed *registry.Registry) erro
 	number := findConflict(current.Revisions(), installed.Revisions())
 	if !current.Supersedes(installed) {
 		return ir.Errorf(ir.CodeInvalidRevision, "ledger %s: its revision %d differs from this directory's or another "+
-			"ledger's, so the registry has forked; see \"Rollouts\" in docs/operations.md", s.Ledger, number)
+			"ledger's, so the registry has forked; see docs/operate/rollouts.md", s.Ledger, number)
 	}
 	s.isSuperseded = true
 	return s.recordFailure(ir.Errorf(ir.CodeRolledBack, "the move of the sequencer omitted its revision %d; run "+

@@ -12,7 +12,7 @@ import (
 // FindPreferred returns the path that the source uses while nothing fails. It spreads pairs of ledgers
 // over the allowed, unpaused paths whose floor exceeds that of Find by at most the source's
 // SpreadTolerance: of those with the fewest hops, it returns the one with the lowest hashLedgers.
-// Spreading over longer paths as well would add load to the hubs (journal/path-spreading.md).
+// Spreading over longer paths as well would add load to the hubs (journal/decisions/path-spreading.md).
 func FindPreferred(current *registry.Registry, request Request) (Route, *ir.Error) {
 	fastest, err := Find(current, request)
 	if err != nil {

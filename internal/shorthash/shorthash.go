@@ -17,7 +17,7 @@ const (
 )
 
 // Sum returns sha256.Sum256(input), and overwrites the spare capacity of input. If that holds the padding, it saves
-// the library's buffering, which is a fifth of the time for two blocks (journal/replica-cpu.md).
+// the library's buffering, which is a fifth of the time for two blocks (journal/measurements/replica-cpu.md).
 func Sum(input []byte) [sha256.Size]byte {
 	paddedSize := (len(input) + minPaddingSize + sha256.BlockSize - 1) &^ (sha256.BlockSize - 1)
 	if paddedSize > cap(input) {

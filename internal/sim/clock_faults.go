@@ -11,7 +11,7 @@ import (
 // acceptedStepDuration is how long a leader may step after the operator has accepted an offset.
 const acceptedStepDuration = 3 * time.Second
 
-// minVisibleStep exceeds the lead over a witness's time that a restarted ledger tolerates (docs/ledger.md).
+// minVisibleStep exceeds the lead over a witness's time that a restarted ledger tolerates (docs/internals/ledger.md).
 const minVisibleStep = 2 * time.Second
 
 // clockStep is a step of most clocks of a ledger. It is zero while there is none.

@@ -9,13 +9,13 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
-// Block time may gain maxFollowedStep, plus one part in driftDivisor, in any interval (docs/ledger.md).
+// Block time may gain maxFollowedStep, plus one part in driftDivisor, in any interval (docs/internals/ledger.md).
 const (
 	maxFollowedStep ir.Duration   = 250
 	driftDivisor    time.Duration = 5000
 )
 
-// minCatchUpStep is the least step of a ledger that is behind its clocks and a witness (docs/ledger.md).
+// minCatchUpStep is the least step of a ledger that is behind its clocks and a witness (docs/internals/ledger.md).
 const minCatchUpStep = ir.Second
 
 // ledgerClock compares a ledger's block time with true time.

@@ -11,7 +11,7 @@ import (
 // Check names what a failed run violated: one of the constants below, or a rule of package audit.
 type Check string
 
-// The simulator's own checks. docs/simulator.md describes them.
+// The simulator's own checks. docs/internals/simulator.md describes them.
 const (
 	CheckPanic           Check = "panic"
 	CheckProcessFailure  Check = "process_failure"

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/ledger/witness"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -58,7 +59,7 @@ func (s *simulation) announceRestore(l *ledgerState, name string) {
 		return
 	}
 	lacksRevision := func(other *ledgerState) bool { return other != r.ledger && !other.hasRevision(r.restoreRevision) }
-	isBehind := func(b ledger.Blocker) bool { return b.Ledger == r.ledger.id && b.Reason == ledger.BlockClock }
+	isBehind := func(b witness.Blocker) bool { return b.Ledger == r.ledger.id && b.Reason == witness.BlockClock }
 	if slices.ContainsFunc(s.ledgers, lacksRevision) && !slices.ContainsFunc(blockers, isBehind) {
 		s.count("run/witness_skipped_by_restore")
 		s.World.Post(name, func() {
@@ -68,18 +69,18 @@ func (s *simulation) announceRestore(l *ledgerState, name string) {
 }
 
 // selectSkip returns why the operator lets the leader of l serve without blocker, or "".
-func (s *simulation) selectSkip(l *ledgerState, leader *ledger.Replica, blocker ledger.Blocker) string {
+func (s *simulation) selectSkip(l *ledgerState, leader *ledger.Replica, blocker witness.Blocker) string {
 	r := s.rollback
 	switch isRolledBack := r.hasHappened(l) && r.restoreRevision == 0; {
-	case isRolledBack && r.isSkipPlanned && blocker.Reason == ledger.BlockSilent &&
+	case isRolledBack && r.isSkipPlanned && blocker.Reason == witness.BlockSilent &&
 		s.getTime().Sub(r.time) > rollbackSkipDelay:
 		r.isSkipped = true
 		return "after_rollback"
 	case isRolledBack:
-	case blocker.Reason == ledger.BlockClock && s.getLedger(blocker.Ledger).clock.hasStepped &&
+	case blocker.Reason == witness.BlockClock && s.getLedger(blocker.Ledger).clock.hasStepped &&
 		l.clock.step.offset == 0 && leader.GetStatus().OwnClockOffset > -maxFollowedStep: // Its time is not ahead.
 		return "with_slow_time"
-	case s.theft.hasValidatorKeys(s.getLedger(blocker.Ledger)) && blocker.Reason == ledger.BlockStopped:
+	case s.theft.hasValidatorKeys(s.getLedger(blocker.Ledger)) && blocker.Reason == witness.BlockStopped:
 		return "after_theft"
 	case isContradiction(blocker) && (!r.hasHappened(l) || l.hasRevision(r.restoreRevision)):
 		// This is the condition of the remedy that `health` prints. The operator does not know what was forged.
@@ -91,7 +92,7 @@ func (s *simulation) selectSkip(l *ledgerState, leader *ledger.Replica, blocker 
 	return ""
 }
 
-func isContradiction(blocker ledger.Blocker) bool {
+func isContradiction(blocker witness.Blocker) bool {
 	return blocker.Refusal != nil && blocker.Refusal.Code == ir.CodeRolledBack
 }
 
@@ -99,8 +100,8 @@ func isContradiction(blocker ledger.Blocker) bool {
 func (s *simulation) isContradicted(l *ledgerState) bool {
 	return slices.ContainsFunc(l.replicas, func(name string) bool {
 		replica := s.GetReplica(name)
-		return replica != nil && slices.ContainsFunc(replica.ListBlockers(), func(blocker ledger.Blocker) bool {
-			return isContradiction(blocker) || blocker.Reason == ledger.BlockCopy
+		return replica != nil && slices.ContainsFunc(replica.ListBlockers(), func(blocker witness.Blocker) bool {
+			return isContradiction(blocker) || blocker.Reason == witness.BlockCopy
 		})
 	})
 }

@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/ledger/clock"
 )
 
 // savedTimeInterval is how often a real replica updates its TIME file.
@@ -12,7 +12,7 @@ const savedTimeInterval = 500 * time.Millisecond
 // savedTime is a ledger's time at a reading of the boot clock.
 type savedTime struct {
 	bootTime time.Duration
-	bounds   ledger.TimeBounds
+	bounds   clock.TimeBounds
 }
 
 // saveTimes saves the time of each running replica, now and at every savedTimeInterval.
@@ -30,7 +30,7 @@ func (s *simulation) saveTimes() {
 }
 
 // loadSavedTime returns ledger.Config.SavedTime for the replica called name.
-func (s *simulation) loadSavedTime(name string) *ledger.TimeBounds {
+func (s *simulation) loadSavedTime(name string) *clock.TimeBounds {
 	saved, ok := s.savedTimes[name]
 	if !ok {
 		return nil

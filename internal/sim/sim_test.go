@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/arena"
+	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/sim"
 )
 
@@ -88,6 +89,12 @@ func TestRegressionSeeds(t *testing.T) {
 			t.Errorf("%s:\n%s", bug, result.FormatFailures())
 		}
 	}
+}
+
+// A change of the product can change this seed's schedule. journal/bugs/restore/restore-drops-last-block-of-copies.md has the steps.
+func TestKnownIssueRestoreDropsTheLastBlockOfItsCopies(t *testing.T) {
+	hasOccurred := slices.ContainsFunc(sim.Run(2168, nil).Failures, func(failure sim.Failure) bool { return failure.Check == sim.CheckDigest })
+	knownissue.Expect(t, hasOccurred, "a restore drops a final block that the copied disks have")
 }
 
 func TestSeedsReplayExactly(t *testing.T) {

@@ -2,7 +2,7 @@
 // The records are diagnostics: they are not replicated, and no decision depends on them.
 package stage
 
-// Stage is a part of the overhead. docs/benchmarking.md defines each.
+// Stage is a part of the overhead. docs/operate/benchmarking.md defines each.
 type Stage uint8
 
 // Stages, in the order in which a message passes them.

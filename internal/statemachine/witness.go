@@ -16,8 +16,8 @@ type Witnessed interface {
 	HasRevisions() bool
 	// EncodeWitnessQuery returns the query for the witnesses.
 	EncodeWitnessQuery() []byte
-	// CheckWitnessQuery fails if query is malformed. acceptsReport is false for the query of an earlier release.
-	CheckWitnessQuery(query []byte) (acceptsReport bool, err error)
+	// CheckWitnessQuery fails if query is malformed.
+	CheckWitnessQuery(query []byte) error
 	// CanAnswerWitnessQuery is false while an answer would not cover a pending block.
 	CanAnswerWitnessQuery() bool
 	// AnswerWitnessQuery returns the transactions that the asking ledger should offer to its machine,

@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 )
@@ -45,10 +46,29 @@ func BuildBinary(t testing.TB, importPath string) string {
 	}
 	if binaries.paths[importPath] == "" {
 		output := filepath.Join(binaries.directory, fmt.Sprint(len(binaries.paths)), path.Base(importPath))
-		if text, err := exec.Command("go", "build", "-buildvcs=false", "-o", output, importPath).CombinedOutput(); err != nil {
+		// Without DWARF, the link takes half the time. Stack traces and profiles do not need it.
+		build := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", "-o", output, importPath)
+		if text, err := build.CombinedOutput(); err != nil {
 			t.Fatalf("go build %s: %v\n%s", importPath, err, text)
 		}
+		registerSources(t, importPath)
 		binaries.paths[importPath] = output
 	}
 	return binaries.paths[importPath]
+}
+
+// registerSources makes the cached result of the test depend on the binary's source files, most of which the test
+// does not import. go test records the directories that a test opens, with the size and the time of each file.
+func registerSources(t testing.TB, importPath string) {
+	t.Helper()
+	const format = "{{if and .Module .Module.Main}}{{.Dir}}{{end}}"
+	directories, err := exec.Command("go", "list", "-buildvcs=false", "-deps", "-f", format, importPath).Output()
+	if err != nil {
+		t.Fatalf("go list %s: %v", importPath, err)
+	}
+	for directory := range strings.Lines(string(directories)) {
+		if _, err := os.ReadDir(strings.TrimSpace(directory)); err != nil {
+			t.Fatal(err)
+		}
+	}
 }

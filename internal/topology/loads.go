@@ -2,18 +2,22 @@ package topology
 
 import "github.com/fallowmere/hopgate/registry"
 
-// Expected CPU loads in thousandths of a core, fitted to the reference network at 30,000 messages/s
-// (journal/placement-by-cost.md). Only their ratios matter.
+// Expected CPU loads in thousandths of a core, fitted to the reference network at 30,000 messages/s on small machines
+// (journal/measurements/one-core-machines.md). They include the kernel's time for a role's packets, which exceeds a
+// relayer's own.
 const (
 	// The link loads are per link of the ledger. A leader has its loads in addition to a follower's.
-	followerBaseLoad, followerLinkLoad = 15.0, 2.2
-	leaderBaseLoad, leaderLinkLoad     = 35.0, 2.2
-	// hubFactor accounts for a hub's transit traffic. It is more than its leader needs, because most messages wait for
-	// that one, so its machine should be less busy than the others.
+	followerBaseLoad, followerLinkLoad = 18.0, 1.6
+	leaderBaseLoad, leaderLinkLoad     = 64.0, 2.2
+	relayerLinkLoad                    = 2.8
+	// hubFactor accounts for a hub's transit traffic. It is more than its processes need, because most messages wait for
+	// them, so their machines should be less busy than the others.
 	hubFactor = 3.5
-	// agentLinkLoad is per link direction, for a primary relayer or for one of the first members of a signer group that
-	// form a quorum. The others work only after a failure.
-	agentLinkLoad, spareLinkLoad = 1.0, 0.2
+	// A hub's follower may forward appends, and must have room to lead. So it counts with this part of the leader's load.
+	hubReserveFraction = 0.15
+	// These are per link direction, for one of the first members of a signer group that form a quorum, without and with a
+	// challenge window. The spare members work only after a failure.
+	signerLinkLoad, claimLinkLoad, spareLinkLoad = 0.75, 1.5, 0.25
 )
 
 // estimateLoads returns the expected load of each process. A ledger's first replica wins its first election.
@@ -24,26 +28,36 @@ func estimateLoads(records *registry.Records) map[string]float64 {
 	}
 	linkCounts, hubs := CountLinks(records.Links), FindHubs(records)
 	for _, ledger := range records.Ledgers {
-		linkCount, factor := float64(linkCounts[ledger.ID]), 1.0
+		linkCount, factor, reserveFraction := float64(linkCounts[ledger.ID]), 1.0, 0.0
 		if hubs[ledger.ID] {
-			factor = hubFactor
+			factor, reserveFraction = hubFactor, hubReserveFraction
 		}
 		replicas, primaries := keySets[ledger.Validators].Members, ledger.GetPrimaryRelayers()
+		followerLoad, leaderLoad := factor*(followerBaseLoad+followerLinkLoad*linkCount), factor*(leaderBaseLoad+leaderLinkLoad*linkCount)
 		for _, replica := range replicas {
-			loads[replica] = factor * (followerBaseLoad + followerLinkLoad*linkCount)
+			loads[replica] = followerLoad + reserveFraction*leaderLoad
 		}
-		loads[replicas[0]] += factor * (leaderBaseLoad + leaderLinkLoad*linkCount)
+		loads[replicas[0]] = followerLoad + leaderLoad
 		for _, primary := range primaries {
-			loads[primary] += factor * agentLinkLoad * linkCount / float64(len(primaries))
+			if hubs[ledger.ID] {
+				// It serves no other ledger, and gets a machine of its own if there are enough.
+				loads[primary] = followerLoad
+			} else {
+				loads[primary] += relayerLinkLoad * linkCount / float64(len(primaries))
+			}
 		}
 	}
 	for _, link := range records.Links {
+		activeLoad := signerLinkLoad
+		if link.ChallengeWindow > 0 {
+			activeLoad = claimLinkLoad
+		}
 		for _, names := range link.KeySets {
 			for _, name := range names {
 				keySet := keySets[name]
 				for index, member := range keySet.Members {
 					if index < keySet.GetEpoch(keySet.Active).Threshold {
-						loads[member] += agentLinkLoad
+						loads[member] += activeLoad
 					} else {
 						loads[member] += spareLinkLoad
 					}

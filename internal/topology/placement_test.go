@@ -83,6 +83,56 @@ func TestHubsGetTheLargeHosts(t *testing.T) {
 	}
 }
 
+// buildOnOneCoreHosts returns the registry of description on hostCount hosts, and the processes of each host.
+func buildOnOneCoreHosts(t *testing.T, description *topology.Topology, hostCount int) (*registry.Registry, map[string][]string) {
+	options := newOptions(1)
+	options.Hosts = newHosts(hostCount, 1)
+	for index := range options.Hosts {
+		options.Hosts[index].Cores = 1
+	}
+	network, err := topology.Build(description, options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	processes := map[string][]string{}
+	for _, process := range network.Registry.Records().Processes {
+		processes[process.Host] = append(processes[process.Host], process.Name)
+	}
+	return network.Registry, processes
+}
+
+func TestRelayersShareNoSmallHostWithALeader(t *testing.T) {
+	description, err := topology.GetPreset(topology.PresetFallowmere)
+	if err != nil {
+		t.Fatal(err)
+	}
+	current, processes := buildOnOneCoreHosts(t, description, 64)
+	for _, ledger := range current.Records().Ledgers {
+		leader := current.GetValidators(ledger.ID).Members[0]
+		for _, name := range processes[current.GetProcess(leader).Host] {
+			if current.GetProcess(name).Role == registry.RoleRelayer {
+				t.Errorf("%s and %s share a host", leader, name)
+			}
+		}
+	}
+}
+
+func TestProcessesOfHubsGetOwnHostsIfThereAreEnough(t *testing.T) {
+	description, _, err := topology.Generate(topology.GenerateOptions{LedgerCount: 163, HubCount: 4, Seed: 7})
+	if err != nil {
+		t.Fatal(err)
+	}
+	current, processes := buildOnOneCoreHosts(t, description, 160)
+	for index := range 4 {
+		hub := current.GetLedgerByName(fmt.Sprint("hub-0", index))
+		for _, name := range slices.Concat(current.GetValidators(hub.ID).Members, hub.GetPrimaryRelayers()) {
+			if shared := processes[current.GetProcess(name).Host]; len(shared) > 1 {
+				t.Errorf("%v share a host", shared)
+			}
+		}
+	}
+}
+
 func TestImpossiblePlacementIsRefused(t *testing.T) {
 	description, err := topology.GetPreset(topology.PresetDemo)
 	if err != nil {

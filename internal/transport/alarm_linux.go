@@ -9,7 +9,7 @@ import (
 )
 
 // alarm is a timerfd in the Go runtime's network poller. It wakes one thread, at the due time. A Go timer
-// wakes up to three, and is up to a millisecond plus the timer slack late (journal/wake-ups.md).
+// wakes up to three, and is up to a millisecond plus the timer slack late (journal/decisions/wake-ups.md).
 type alarm struct {
 	file       *os.File
 	descriptor uintptr

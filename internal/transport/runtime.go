@@ -56,7 +56,7 @@ type Config struct {
 	OnPartialFrame func(from string)
 	// CoalescesWrites delays the frames that an event sends until the other connections with input have had their
 	// events, so that a process that falls behind makes fewer and larger writes. It suits an actor with only short
-	// events and no offloaded work. Any other actor's frames would wait for those (journal/runtime-port.md).
+	// events and no offloaded work. Any other actor's frames would wait for those (journal/decisions/runtime-port.md).
 	CoalescesWrites bool
 	// LoadMeter gets the duration of each event, and answers Environment.GetLoad. The caller runs its measurements.
 	// It is optional.

@@ -17,7 +17,10 @@ const (
 	maxCorkedSize = 256 << 10
 )
 
-var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 3 * time.Second, Interval: time.Second, Count: 2}
+// keepAlive removes the silent connections of a host that is gone, and refreshes the state of firewalls. No failover
+// depends on it: an actor that waits for a peer has a timeout, and sends. Most connections are silent, and each end's
+// probe costs two packets (journal/measurements/packets.md).
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 30 * time.Second, Interval: unacknowledgedTimeout, Count: 1}
 
 // outputBuffers lets a socket without unwritten bytes hold no buffer.
 var outputBuffers = sync.Pool{New: func() any { return new([]byte) }}

@@ -9,7 +9,7 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/forge"
 	"github.com/fallowmere/hopgate/internal/knownissue"
-	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/ledger/witness"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol/committee"
 	"github.com/fallowmere/hopgate/protocol/optimistic"
@@ -62,7 +62,7 @@ func (n *pair) requireDetectedRollback(disks backup) {
 	}
 }
 
-func isContradiction(blocker ledger.Blocker) bool {
+func isContradiction(blocker witness.Blocker) bool {
 	return blocker.Refusal != nil && blocker.Refusal.Code == ir.CodeRolledBack
 }
 
@@ -234,7 +234,7 @@ func TestForgedCheckpointWithoutCertificateOnlyDelaysARestart(t *testing.T) {
 		"revocation": func(n *pair, stolen registry.KeySet) {
 			stolen = n.addSecondEpoch(stolen, func(first *registry.Epoch) { first.Revoked = true })
 			n.installRevision(beta, registry.Records{KeySets: []registry.KeySet{stolen}})
-			n.requireWait(alpha, ledger.Blocker{Ledger: beta, Reason: ledger.BlockAnswer})
+			n.requireWait(alpha, witness.Blocker{Ledger: beta, Reason: witness.BlockAnswer})
 			n.skipWitness(alpha, beta)
 			n.callAlpha()
 		},
@@ -251,7 +251,7 @@ func TestForgedCheckpointWithoutCertificateOnlyDelaysARestart(t *testing.T) {
 				n.requireCode("", beta, n.SignOperations(beta, &ir.Reconcile{})) // It advances the block time.
 				stolen := submitForgery(n)
 				n.startAll(n.listReplicas(alpha))
-				n.requireWait(alpha, ledger.Blocker{Ledger: beta, Reason: ledger.BlockAnswer})
+				n.requireWait(alpha, witness.Blocker{Ledger: beta, Reason: witness.BlockAnswer})
 				repair(n, *stolen)
 				n.waitForLeader(alpha)
 				n.restartFrom(n.backUpAlpha())

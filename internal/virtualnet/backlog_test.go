@@ -73,6 +73,24 @@ func TestSourceLogsTheLoadOfOtherLedgers(t *testing.T) {
 	requireLoad(ir.LoadReport{}, 2*time.Second)
 }
 
+func TestLinkOfBusyMachinesIsQueuedOnlyFromThreeTicks(t *testing.T) {
+	n := startTwinHubs(t)
+	defer n.startTraffic(1)()
+	for _, replica := range n.Registry.GetValidators(alpha).Members {
+		n.World.SetLoad(replica, actor.Load{Cores: 2, LoopBusyFraction: 1})
+	}
+	n.World.RunFor(5 * time.Second)
+	for _, delay := range []time.Duration{400 * time.Millisecond, 1300 * time.Millisecond} {
+		for _, relayer := range n.Registry.GetLedger(alpha).Relayers {
+			n.World.SetLinkDelay(relayer, n.GetLeader(delta), delay)
+		}
+		isQueued := n.World.RunUntil(func() bool { return len(n.GetGateway(gamma).GetLoggedLoad().QueuedLinks) > 0 }, 4*time.Second)
+		if isQueued != (delay > time.Second) {
+			t.Errorf("at a delay of %s and ticks of 280 ms isQueued is %t", delay, isQueued)
+		}
+	}
+}
+
 // Every disk write and signature check of every process takes up to 1.8 s, as on one saturated machine. With more,
 // the ledgers lose their leaders, which is an outage.
 func TestSlowMachineCausesNoResend(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/ledger/witness"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -46,7 +46,7 @@ func (n *pair) requireClockSyncWait() string {
 	n.t.Helper()
 	n.World.RunFor(10 * time.Second)
 	name, blockers := n.findWaitingLeader(alpha)
-	if !slices.Contains(blockers, ledger.Blocker{Ledger: alpha, Reason: ledger.BlockClock}) {
+	if !slices.Contains(blockers, witness.Blocker{Ledger: alpha, Reason: witness.BlockClock}) {
 		n.t.Fatalf("the blockers of alpha are %+v, expected its own clocks", blockers)
 	}
 	return name

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/ledger/witness"
 	"github.com/fallowmere/hopgate/internal/storage"
 	"github.com/fallowmere/hopgate/internal/storage/storagetest"
 	"github.com/fallowmere/hopgate/ir"
@@ -33,7 +33,7 @@ func (n *pair) requireAwaitedRestore(id ir.LedgerID, duration time.Duration) {
 			n.t.Fatalf("ledger %d serves, expected it to await a restore", id)
 		}
 		name, blockers := n.findWaitingLeader(id)
-		if len(blockers) == 0 || blockers[0] != (ledger.Blocker{Ledger: id, Reason: ledger.BlockCopy}) {
+		if len(blockers) == 0 || blockers[0] != (witness.Blocker{Ledger: id, Reason: witness.BlockCopy}) {
 			n.t.Fatalf("ledger %d waits for %+v, expected BlockCopy", id, blockers)
 		}
 		n.World.Post(name, func() { n.GetReplica(name).SkipWitnesses([]ir.LedgerID{alpha, beta}) })
@@ -248,6 +248,33 @@ func TestPermitOfASupersededRestoreReleasesNoCopies(t *testing.T) {
 	if id := n.saveMessage(alpha, "other"); id.Sequence != 2*ir.IncarnationSpan+1 {
 		t.Fatalf("the first message after the restores is %v, expected the first of incarnation 2", id)
 	}
+}
+
+// One replica hears that permit 2 is spent, and misses that incarnation 2 serves. It keeps running while the others
+// return to copies, which the permit of the superseded restore releases.
+func TestSpentPermitEndsWithItsHistory(t *testing.T) {
+	t.Parallel()
+	n := startPair(t, "committee")
+	n.exchangeMessages()
+	n.lacksPermit = true
+	replicas := n.listReplicas(alpha)
+	n.startAll(replicas)
+	n.waitForLeader(alpha)
+	survivor := n.GetLeader(alpha)
+	others := slices.DeleteFunc(slices.Clone(replicas), func(name string) bool { return name == survivor })
+	n.powerOff(n.listRelayers())
+	disks := n.copyDisks(others...)
+	n.World.Post(survivor, func() { n.GetReplica(survivor).FinishRestore(2, false) })
+	n.saveMessage(alpha, "last") // Only the survivor will have this block, so it wins the election.
+	n.restartFrom(toFileCopies(disks))
+	n.World.RunFor(20 * time.Second)
+	n.signRestore(beta)
+	n.finishRestore(1, true, time.Minute)
+	if n.waitForLeader(alpha); n.GetLeader(alpha) != survivor {
+		t.Fatalf("%s leads, expected %s", n.GetLeader(alpha), survivor)
+	}
+	n.signRestore(beta)
+	n.requireCode(ir.CodeUnavailable, alpha, &ir.RevisionTransaction{Revision: n.current.Revisions()[n.current.Revision()-1]})
 }
 
 func hasInLog(log storage.Log, data []byte) bool {

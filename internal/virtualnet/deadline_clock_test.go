@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/knownissue"
-	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/ledger/witness"
 	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -172,7 +172,7 @@ func TestUncheckedTimeOfARebootedNeighbourMovesNoTime(t *testing.T) {
 	n.startAll(n.listReplicas(beta))
 	n.World.RunFor(10 * time.Second)
 	n.requireTimeOffset(alpha, 0)
-	if _, blockers := n.findWaitingLeader(beta); len(blockers) != 1 || blockers[0].Reason != ledger.BlockClock {
+	if _, blockers := n.findWaitingLeader(beta); len(blockers) != 1 || blockers[0].Reason != witness.BlockClock {
 		t.Fatalf("the blockers of beta are %+v, expected the time of alpha", blockers)
 	}
 }
@@ -204,4 +204,13 @@ func TestWrongStepOfEitherLedgersClocksMovesNoTime(t *testing.T) {
 		n.requireTimeOffset(alpha, 0)
 		n.requireTimeOffset(beta, 0)
 	}
+}
+
+func TestLedgerDoesNotFollowItsClocksBeyondItsWitnessByLessThanASecond(t *testing.T) {
+	n := startPair(t, "light_client")
+	n.setClocks(beta, time.Minute)
+	n.setAlphaClocks(time.Minute + 900*time.Millisecond)
+	n.acceptClocks(beta, time.Minute)
+	n.World.RunFor(10 * time.Second)
+	n.requireTimeOffset(alpha, time.Minute)
 }

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/knownissue"
-	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/ledger/witness"
 	"github.com/fallowmere/hopgate/internal/storage/storagetest"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -118,7 +118,7 @@ func TestWitnessNeedsEnoughOriginalDisksToAnswer(t *testing.T) {
 				n.World.RunFor(5 * time.Second)
 				replicas := n.listReplicas(beta)
 				n.restartChainWithout(backup{replicas[index]: replaceDisk(n.Disks[replicas[index]])}, replicas[0])
-				n.requireWait(alpha, ledger.Blocker{Ledger: beta, Reason: ledger.BlockSilent})
+				n.requireWait(alpha, witness.Blocker{Ledger: beta, Reason: witness.BlockSilent})
 			})
 		}
 	}
@@ -131,7 +131,7 @@ func TestAnswerFromDisksCountsOnlyIfTheirOwnWitnessAgrees(t *testing.T) {
 	n.exchangeMessages()
 	n.sendFromBetaToGamma()
 	n.restartChainWithout(disks, n.listReplicas(beta)[0])
-	n.requireWait(alpha, ledger.Blocker{Ledger: beta, Reason: ledger.BlockWaiting})
+	n.requireWait(alpha, witness.Blocker{Ledger: beta, Reason: witness.BlockWaiting})
 }
 
 func TestMissingMemberOfAWitnessStopsALedgerWhenItReturns(t *testing.T) {
@@ -159,8 +159,8 @@ func TestTimeOfAWitnessWithoutALeaderIsCompared(t *testing.T) {
 			for _, id := range wrong {
 				n.setClocks(id, time.Hour)
 			}
-			reason := []ledger.BlockReason{ledger.BlockClock, ledger.BlockWaiting}[len(wrong)-1]
-			n.requireWait(alpha, ledger.Blocker{Ledger: beta, Reason: reason})
+			reason := []witness.BlockReason{witness.BlockClock, witness.BlockWaiting}[len(wrong)-1]
+			n.requireWait(alpha, witness.Blocker{Ledger: beta, Reason: reason})
 			for _, id := range wrong {
 				n.setClocks(id, 0)
 			}

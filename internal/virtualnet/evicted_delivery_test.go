@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/ledger/witness"
 )
 
 // detectsRollbackAfterBatches reports whether alpha stops if its skipped witness accepts batchCount new batches,
@@ -16,7 +16,7 @@ func detectsRollbackAfterBatches(t *testing.T, batchCount int, interval time.Dur
 	n.powerOff(n.listRelayers())
 	n.World.Partition(n.listReplicas(alpha), n.listReplicas(beta))
 	n.restartFrom(disks)
-	n.requireWait(alpha, ledger.Blocker{Ledger: beta, Reason: ledger.BlockSilent})
+	n.requireWait(alpha, witness.Blocker{Ledger: beta, Reason: witness.BlockSilent})
 	n.skipWitness(alpha, beta)
 	n.World.Filter = nil
 	n.startAll(n.listRelayers())

@@ -8,7 +8,7 @@ import (
 
 	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/apps/lending"
-	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/ledger/witness"
 	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/internal/virtualnet"
 	"github.com/fallowmere/hopgate/ir"
@@ -62,7 +62,7 @@ func TestLostBatchStopsALedgerWhoseBackupPrecedesRulesV3(t *testing.T) {
 				n.SetRegistry(name, n.current)
 			}
 			n.restartFrom(disks)
-			n.requireWait(alpha, ledger.Blocker{Ledger: beta, Reason: ledger.BlockSilent})
+			n.requireWait(alpha, witness.Blocker{Ledger: beta, Reason: witness.BlockSilent})
 			n.skipWitness(alpha, beta)
 			n.callAlpha()
 			n.startAll(n.listReplicas(beta))

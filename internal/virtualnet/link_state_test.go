@@ -231,6 +231,25 @@ func TestLinkThatCarriesHalfOfItsLoadIsSlowAndNotStopped(t *testing.T) {
 	n.requireFaults("", time.Minute)
 }
 
+func TestHoldDownOfASlowLinkOutlastsItsLeader(t *testing.T) {
+	n := startLine(t, "protocol: light_client, rate_limit: 25")
+	stopTraffic := n.startTraffic(10)
+	const expected = "gamma: gamma>delta slow"
+	n.requireFaults(expected, 9*time.Second)
+	stopTraffic()
+	if !n.World.RunUntil(func() bool { return n.GetGateway(alpha).ListLinkReports()[0].Delay == 0 }, time.Minute) {
+		t.Fatal("the link has not caught up within a minute")
+	}
+	for range 2 {
+		n.requireStableFaults(expected, 10*time.Second)
+		leader := n.GetLeader(gamma)
+		n.World.Pause(leader)
+		n.requireStableFaults(expected, 15*time.Second)
+		n.World.Resume(leader)
+	}
+	n.requireFaults("", 20*time.Second)
+}
+
 func TestNeighbourThatActivatesRulesV4LaterIsNotUnreachable(t *testing.T) {
 	n := startPairWithRules(t, 3)
 	n.World.RunFor(5 * time.Second)

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/forge"
-	"github.com/fallowmere/hopgate/internal/ledger"
 	"github.com/fallowmere/hopgate/internal/ledger/clientwire"
+	"github.com/fallowmere/hopgate/internal/ledger/witness"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -132,7 +132,7 @@ func TestLostBatchStopsALedgerWhenItsSkippedWitnessReturns(t *testing.T) {
 			others := slices.Concat(n.listRelayers(), n.listReplicas(beta))
 			n.powerOff(others)
 			n.restartFrom(disks)
-			n.requireWait(alpha, ledger.Blocker{Ledger: beta, Reason: ledger.BlockSilent})
+			n.requireWait(alpha, witness.Blocker{Ledger: beta, Reason: witness.BlockSilent})
 			n.skipWitness(alpha, beta)
 			n.callAlpha()
 			for range backlogCount {
@@ -164,7 +164,7 @@ func TestLostBatchEndsTheServiceOfASuccessorThatFollowsASkipAtOnce(t *testing.T)
 			others := slices.Concat(n.listRelayers(), n.listReplicas(beta))
 			n.powerOff(others)
 			n.restartFrom(disks)
-			n.requireWait(alpha, ledger.Blocker{Ledger: beta, Reason: ledger.BlockSilent})
+			n.requireWait(alpha, witness.Blocker{Ledger: beta, Reason: witness.BlockSilent})
 			n.skipWitness(alpha, beta)
 			n.callAlpha()
 			n.World.RunFor(delay)
@@ -172,7 +172,7 @@ func TestLostBatchEndsTheServiceOfASuccessorThatFollowsASkipAtOnce(t *testing.T)
 			n.World.Filter = nil
 			n.startAll(others)
 			n.World.RunFor(20 * time.Second)
-			if _, blockers := n.findWaitingLeader(alpha); !slices.ContainsFunc(blockers, ledger.Blocker.IsContradiction) {
+			if _, blockers := n.findWaitingLeader(alpha); !slices.ContainsFunc(blockers, witness.Blocker.IsContradiction) {
 				n.waitUntil("alpha stops", n.isAlphaStopped)
 			}
 		})

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/gateway"
-	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/ledger/witness"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -26,12 +26,12 @@ func TestNoMessageExpiresEarlyAfterARebootWithClocksThatAreAhead(t *testing.T) {
 	n.setClocks(alpha, 2*time.Hour)
 	n.setClocks(beta, 2*time.Hour)
 	n.startAll(slices.Concat(n.listReplicas(alpha), n.listReplicas(beta)))
-	n.requireWait(beta, ledger.Blocker{Ledger: gamma, Reason: ledger.BlockClock})
+	n.requireWait(beta, witness.Blocker{Ledger: gamma, Reason: witness.BlockClock})
 
 	// Neither a new leader nor a restart takes the wrong time for a measured one.
 	leader, _ := n.findWaitingLeader(beta)
 	n.Start(leader)
-	n.requireWait(beta, ledger.Blocker{Ledger: gamma, Reason: ledger.BlockClock})
+	n.requireWait(beta, witness.Blocker{Ledger: gamma, Reason: witness.BlockClock})
 	for _, name := range slices.Concat(n.listReplicas(alpha), n.listReplicas(beta)) {
 		if _, isKnown := n.GetReplica(name).GetTimeBounds(); isKnown {
 			t.Errorf("%s would save the unchecked time", name)
@@ -51,7 +51,7 @@ func TestRebootedLedgerWithRightClocksCanSkipAWitnessThatIsBehind(t *testing.T) 
 	n.World.RunFor(time.Minute)
 	n.setClocks(beta, -30*time.Second)
 	n.startAll(slices.Concat(n.listReplicas(alpha), n.listReplicas(beta)))
-	n.requireWait(alpha, ledger.Blocker{Ledger: beta, Reason: ledger.BlockClock})
+	n.requireWait(alpha, witness.Blocker{Ledger: beta, Reason: witness.BlockClock})
 	n.skipWitness(alpha, beta)
 	n.waitForLeader(beta)
 }
@@ -85,7 +85,7 @@ func TestClocksThatAreCorrectedWhileTheWitnessIsSilentSetTheTime(t *testing.T) {
 	n.World.RunFor(time.Minute)
 	n.setClocks(alpha, 48*time.Hour)
 	n.startAll(n.listReplicas(alpha))
-	n.requireWait(alpha, ledger.Blocker{Ledger: beta, Reason: ledger.BlockSilent})
+	n.requireWait(alpha, witness.Blocker{Ledger: beta, Reason: witness.BlockSilent})
 	n.setClocks(alpha, 0)
 	n.World.RunFor(time.Second)
 	n.skipWitness(alpha, beta)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/ledger/clientwire"
+	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -40,14 +41,18 @@ func (n *pair) rebootAlphaWithCorrectClocks() {
 	n.waitForLeader(alpha)
 }
 
-// hideWitnessTime keeps every ledger from catching up. A query that ends with an epoch count is that of an earlier
-// release, and its answer has no time.
+// hideWitnessTime keeps every ledger from catching up. A witness's report starts with its time, for which 0 means unknown.
 func (n *pair) hideWitnessTime() {
-	n.World.Filter = func(_, _ string, frame []byte) bool {
-		if clientwire.Kind(frame[0]) == clientwire.KindWitnessQuery {
-			frame[len(frame)-1] = 1
+	n.World.Filter = func(from, to string, frame []byte) bool {
+		answer, err := clientwire.DecodeWitnessFrame(frame)
+		if err != nil || answer.Kind != clientwire.KindWitnessReport {
+			return true
 		}
-		return true
+		report := wire.NewReader(answer.Items[0])
+		report.Uint()
+		answer.Items[0] = append(wire.AppendUint(nil, 0), report.Rest()...)
+		n.World.Post(to, func() { n.GetReplica(to).Receive(from, answer.Encode()) })
+		return false
 	}
 }
 

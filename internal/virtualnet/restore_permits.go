@@ -2,7 +2,7 @@ package virtualnet
 
 import "github.com/fallowmere/hopgate/ir"
 
-// restorePermits implements ledger.RestorePermits for replicas that run from the directory of every restore.
+// restorePermits implements permit.Store for replicas that run from the directory of every restore.
 type restorePermits struct {
 	consumed map[ir.LedgerID]ir.Incarnation
 	ledger   ir.LedgerID

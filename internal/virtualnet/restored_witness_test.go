@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/ledger/witness"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -51,7 +51,7 @@ links: [{between: [alpha, beta], protocol: light_client}, {between: [alpha, gamm
 			n.startAll(n.listReplicas(gamma))
 			n.World.RunFor(5 * time.Second)
 			n.skipRestoredWitness(alpha, beta) // The command repeats its request.
-			n.requireWait(alpha, ledger.Blocker{Ledger: beta, Reason: ledger.BlockAnswer})
+			n.requireWait(alpha, witness.Blocker{Ledger: beta, Reason: witness.BlockAnswer})
 			n.skipWitness(alpha, beta)
 		})
 	}
@@ -90,7 +90,7 @@ func TestRestoreOfASilentWitnessReleasesNoLedgerBeforeItsAnswer(t *testing.T) {
 			n.powerOff(n.listReplicas(beta))
 			n.restartFrom(disks)
 			n.skipRestoredWitness(alpha, beta)
-			n.requireWait(alpha, ledger.Blocker{Ledger: beta, Reason: ledger.BlockSilent})
+			n.requireWait(alpha, witness.Blocker{Ledger: beta, Reason: witness.BlockSilent})
 			if n.submitToWaitingLeader(alpha, n.signSend(alpha, "refused")) == nil {
 				t.Fatal("the waiting leader accepts a send")
 			}
@@ -98,7 +98,7 @@ func TestRestoreOfASilentWitnessReleasesNoLedgerBeforeItsAnswer(t *testing.T) {
 				t.Fatalf("the waiting leader refuses the restore: %v", err)
 			}
 			if n.startAll(n.listReplicas(beta)); isRolledBack {
-				n.requireWait(alpha, ledger.Blocker{Ledger: beta, Reason: ledger.BlockAnswer})
+				n.requireWait(alpha, witness.Blocker{Ledger: beta, Reason: witness.BlockAnswer})
 			} else {
 				n.callAlpha()
 				n.waitForLeader(beta)
@@ -124,7 +124,7 @@ func TestWaitingLeaderAcceptsARestoreOnlyIfItWaitsForNoOtherLedger(t *testing.T)
 			t.Fatalf("after a request to the ledgers %v, the restore has the refusal %v", notified, err)
 		}
 	}
-	n.requireWait(alpha, ledger.Blocker{Ledger: beta, Reason: ledger.BlockWaiting})
+	n.requireWait(alpha, witness.Blocker{Ledger: beta, Reason: witness.BlockWaiting})
 	n.startAll(n.listReplicas(gamma))
 	n.exchangeMessages()
 }
@@ -145,14 +145,14 @@ func TestRestoreChecksTheLastAnswerOfAWitnessThatHasStoppedSince(t *testing.T) {
 			n.restartFrom(disks)
 			n.waitUntil("the revision in the answer waits for finality", func() bool {
 				_, blockers := n.findWaitingLeader(alpha)
-				return slices.Contains(blockers, ledger.Blocker{Ledger: beta, Reason: ledger.BlockAnswer})
+				return slices.Contains(blockers, witness.Blocker{Ledger: beta, Reason: witness.BlockAnswer})
 			})
 			n.powerOff(n.listReplicas(beta))
 			if n.skipRestoredWitness(alpha, beta); !isRolledBack {
 				n.callAlpha()
 				return
 			}
-			n.requireWait(alpha, ledger.Blocker{Ledger: beta, Reason: ledger.BlockAnswer})
+			n.requireWait(alpha, witness.Blocker{Ledger: beta, Reason: witness.BlockAnswer})
 			if _, blockers := n.findWaitingLeader(alpha); !isContradiction(blockers[0]) {
 				t.Fatalf("alpha waits for %+v, expected a refusal with rolled_back", blockers)
 			}
@@ -176,5 +176,5 @@ func TestRestoredLedgerReportsNoEarlierContradiction(t *testing.T) {
 		return slices.ContainsFunc(blockers, isContradiction)
 	})
 	n.powerOff(n.listReplicas(beta))
-	n.requireWait(alpha, ledger.Blocker{Ledger: beta, Reason: ledger.BlockSilent})
+	n.requireWait(alpha, witness.Blocker{Ledger: beta, Reason: witness.BlockSilent})
 }

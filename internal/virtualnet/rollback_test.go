@@ -8,8 +8,8 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/actor"
 	"github.com/fallowmere/hopgate/internal/inspect"
-	"github.com/fallowmere/hopgate/internal/ledger"
 	"github.com/fallowmere/hopgate/internal/ledger/clientwire"
+	"github.com/fallowmere/hopgate/internal/ledger/witness"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -182,7 +182,7 @@ func TestUnreachableWitnessDelaysServiceAndStopsTheLedgerLater(t *testing.T) {
 					})
 				})
 			}
-			n.requireWait(alpha, ledger.Blocker{Ledger: beta, Reason: ledger.BlockSilent})
+			n.requireWait(alpha, witness.Blocker{Ledger: beta, Reason: witness.BlockSilent})
 			n.skipWitness(alpha, beta)
 			if len(errs) != len(disks) {
 				t.Errorf("reads during the wait have the errors %v, expected one per replica", errors.Join(errs...))
@@ -254,7 +254,7 @@ func TestStallingWitnessCanBeSkipped(t *testing.T) {
 		n.World.Start(name, func(env actor.Environment) actor.Actor { return &stallingWitness{pair: n, env: env} })
 	}
 	n.restartFrom(n.backUpAlpha())
-	n.requireWait(alpha, ledger.Blocker{Ledger: beta, Reason: ledger.BlockAnswer})
+	n.requireWait(alpha, witness.Blocker{Ledger: beta, Reason: witness.BlockAnswer})
 	n.skipWitness(alpha, beta)
 }
 
@@ -269,8 +269,9 @@ func (*stallingWitness) Disconnect(string) {}
 
 func (w *stallingWitness) Receive(from string, frame []byte) {
 	if clientwire.IsWitnessFrame(frame) {
-		items := [][]byte{w.pair.signSend(alpha, "stalling").Encode()}
-		w.env.Send(from, clientwire.WitnessFrame{Kind: clientwire.KindWitnessAnswer, Items: items}.Encode())
+		report := []byte{0, 0, 0, 0, byte(beta), 4, 0} // It has no time and no evidence, and says that beta serves.
+		items := [][]byte{report, w.pair.signSend(alpha, "stalling").Encode()}
+		w.env.Send(from, clientwire.WitnessFrame{Kind: clientwire.KindWitnessReport, Items: items}.Encode())
 	}
 }
 

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/ledger/witness"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -81,7 +81,7 @@ func TestLeaderWaitsForTheRestoreThatAFollowerStartedWith(t *testing.T) {
 	n.signRestore(gamma)
 	n.SetRegistry(replicas[len(replicas)-1], n.current)
 	n.startAll(replicas)
-	n.requireWait(alpha, ledger.Blocker{Ledger: alpha, Reason: ledger.BlockAnswer})
+	n.requireWait(alpha, witness.Blocker{Ledger: alpha, Reason: witness.BlockAnswer})
 	n.startAll(n.listRelayers())
 	n.waitForLeader(alpha)
 	if incarnation := n.getOverview(alpha).Restore.Incarnation; incarnation != 1 {

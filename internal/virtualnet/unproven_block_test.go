@@ -2,6 +2,7 @@ package virtualnet_test
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -14,6 +15,12 @@ import (
 // That block saves another message under the ID lost.
 func (n *pair) rollBackWithUncommittedSend(keepsRunning bool) (lost ir.MessageID) {
 	n.t.Helper()
+	return n.rollBackToDisksWithUncommittedSend(keepsRunning, maps.Clone)
+}
+
+// rollBackToDisksWithUncommittedSend passes the backups through convert.
+func (n *pair) rollBackToDisksWithUncommittedSend(keepsRunning bool, convert func(backup) backup) (lost ir.MessageID) {
+	n.t.Helper()
 	n.exchangeMessages()
 	survivor := n.GetLeader(alpha)
 	others := slices.DeleteFunc(slices.Clone(n.listReplicas(alpha)), func(name string) bool { return name == survivor })
@@ -24,7 +31,7 @@ func (n *pair) rollBackWithUncommittedSend(keepsRunning bool) (lost ir.MessageID
 		return !n.GetReplica(survivor).GetStatus().Leader && n.GetLeader(alpha) != ""
 	})
 	lost = n.waitForExecution(n.saveMessage(alpha, "lost"))
-	n.restartFrom(disks)
+	n.restartFrom(convert(disks))
 	if !keepsRunning {
 		n.restartFrom(n.copyDisks(survivor))
 	}
@@ -83,14 +90,43 @@ func TestRestoreAfterTheStartDropsAnUncommittedBlock(t *testing.T) {
 				n.requireStop()
 				n.World.RunFor(time.Minute) // This exceeds the interval of the state commits.
 				restore(n)
-				n.waitUntil("alpha is restored", func() bool {
-					return n.GetGateway(alpha) != nil && n.getOverview(alpha).Restore.Incarnation == 1
-				})
-				if first := n.getOverview(alpha).Restore.UnknownRanges[0].First; first != lost.Sequence {
-					t.Fatalf("the lost sequences start at %d, expected %d: the ID is reused", first, lost.Sequence)
-				}
-				n.waitForExecution(n.saveMessage(alpha, "after"))
+				n.requireRestoreWithout(lost)
 			})
 		}
+	}
+}
+
+// requireRestoreWithout waits until alpha serves in incarnation 1, and checks that it has no message with the ID lost.
+func (n *pair) requireRestoreWithout(lost ir.MessageID) {
+	n.t.Helper()
+	n.waitUntil("alpha is restored", func() bool {
+		return n.GetGateway(alpha) != nil && n.getOverview(alpha).Restore.Incarnation == 1
+	})
+	if first := n.getOverview(alpha).Restore.UnknownRanges[0].First; first != lost.Sequence {
+		n.t.Fatalf("the lost sequences start at %d, expected %d: the ID is reused", first, lost.Sequence)
+	}
+	n.waitForExecution(n.saveMessage(alpha, "after"))
+}
+
+func TestReleaseOfCopiesDropsAnUncommittedBlock(t *testing.T) {
+	for _, test := range []struct{ lacksPermit, isAnnounced bool }{{}, {lacksPermit: true}, {lacksPermit: true, isAnnounced: true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			t.Parallel()
+			n := startPair(t, "light_client")
+			n.lacksPermit = test.lacksPermit
+			lost := n.rollBackToDisksWithUncommittedSend(false, toFileCopies)
+			n.World.RunFor(time.Minute)
+			if test.isAnnounced { // The leader has the permit before the revision, and loses it in the truncation.
+				n.finishRestore(1, true, time.Second)
+			}
+			n.signRestore(beta)
+			if test.lacksPermit {
+				n.waitUntil("a leader awaits the permit", func() bool {
+					return slices.ContainsFunc(n.listReplicas(alpha), func(name string) bool { return n.GetReplica(name).GetStatus().AwaitsPermit })
+				})
+				n.finishRestore(1, true, time.Minute)
+			}
+			n.requireRestoreWithout(lost)
+		})
 	}
 }

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fallowmere/hopgate/internal/ledger"
 	"github.com/fallowmere/hopgate/internal/ledger/clientwire"
+	"github.com/fallowmere/hopgate/internal/ledger/witness"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -45,7 +45,7 @@ func (n *pair) setClocks(id ir.LedgerID, offset time.Duration) {
 }
 
 // findWaitingLeader returns the replica of the ledger id that waits for witnesses, or "".
-func (n *pair) findWaitingLeader(id ir.LedgerID) (string, []ledger.Blocker) {
+func (n *pair) findWaitingLeader(id ir.LedgerID) (string, []witness.Blocker) {
 	for _, name := range n.listReplicas(id) {
 		if replica := n.GetReplica(name); replica != nil && len(replica.ListBlockers()) > 0 {
 			return name, replica.ListBlockers()
@@ -55,7 +55,7 @@ func (n *pair) findWaitingLeader(id ir.LedgerID) (string, []ledger.Blocker) {
 }
 
 // requireWait checks that the ledger id does not serve for a minute, and then waits only for expected.
-func (n *pair) requireWait(id ir.LedgerID, expected ledger.Blocker) {
+func (n *pair) requireWait(id ir.LedgerID, expected witness.Blocker) {
 	n.t.Helper()
 	if n.World.RunUntil(func() bool { return n.GetLeader(id) != "" }, time.Minute) {
 		n.t.Fatalf("ledger %d serves, expected it to wait for %+v", id, expected)

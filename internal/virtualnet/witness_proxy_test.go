@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fallowmere/hopgate/internal/ledger"
 	"github.com/fallowmere/hopgate/internal/ledger/clientwire"
+	"github.com/fallowmere/hopgate/internal/ledger/witness"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -63,12 +63,12 @@ func TestSuspendedProxyDeliversNoOutdatedAnswer(t *testing.T) {
 			n := startPair(t, "light_client")
 			n.exchangeMessages()
 			restart := func() { n.startAll(n.listReplicas(alpha)) }
-			asker, witness := n.restartAlphaInIsolation(restart), n.GetLeader(beta)
+			asker, answering := n.restartAlphaInIsolation(restart), n.GetLeader(beta)
 			if name == "maximum age" {
 				n.World.RunFor(delay)
 			}
 			n.World.Heal()
-			n.World.Partition(n.listReplicas(alpha), []string{witness})
+			n.World.Partition(n.listReplicas(alpha), []string{answering})
 			var proxy string
 			var answer []byte
 			n.World.Filter = func(from, to string, frame []byte) bool {
@@ -85,7 +85,7 @@ func TestSuspendedProxyDeliversNoOutdatedAnswer(t *testing.T) {
 			n.World.Partition(n.listReplicas(alpha), n.listReplicas(beta))
 			n.World.RunFor(delay)
 			n.World.Post(asker, func() { n.GetReplica(asker).Receive(proxy, answer) })
-			n.requireWait(alpha, ledger.Blocker{Ledger: beta, Reason: ledger.BlockSilent})
+			n.requireWait(alpha, witness.Blocker{Ledger: beta, Reason: witness.BlockSilent})
 		})
 	}
 }

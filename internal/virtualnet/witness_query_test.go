@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fallowmere/hopgate/internal/ledger"
 	"github.com/fallowmere/hopgate/internal/ledger/clientwire"
+	"github.com/fallowmere/hopgate/internal/ledger/witness"
 )
 
 func TestWitnessConfirmsNothingForAQueryThatItCannotParse(t *testing.T) {
@@ -18,7 +18,7 @@ func TestWitnessConfirmsNothingForAQueryThatItCannotParse(t *testing.T) {
 		return true
 	}
 	n.restartFrom(disks)
-	n.requireWait(alpha, ledger.Blocker{Ledger: beta, Reason: ledger.BlockSilent})
+	n.requireWait(alpha, witness.Blocker{Ledger: beta, Reason: witness.BlockSilent})
 }
 
 func TestServingLeadersPollForDeliveriesOncePerSecond(t *testing.T) {

@@ -5,7 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/ledger/witness"
+	"github.com/fallowmere/hopgate/internal/longtest"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -19,7 +20,7 @@ func TestLedgerWaitsForTheOnlyWitnessThatSawItsLostBlocks(t *testing.T) {
 	n.powerOff(slices.Concat(n.listRelayers(), n.listReplicas(alpha)))
 	n.restartFrom(disks)
 	n.startAll(n.listReplicas(gamma))
-	n.requireWait(beta, ledger.Blocker{Ledger: alpha, Reason: ledger.BlockSilent})
+	n.requireWait(beta, witness.Blocker{Ledger: alpha, Reason: witness.BlockSilent})
 	n.startAll(n.listReplicas(alpha))
 	n.requireCode(ir.CodeRolledBack, beta, n.signSend(beta, "refused"))
 }
@@ -42,7 +43,7 @@ func TestSkipOfADeadLedgerReleasesThoseThatWaitBehindItsNeighbour(t *testing.T) 
 	n.exchangeMessages()
 	n.powerOff(n.listReplicas(gamma))
 	n.startAll(slices.Concat(n.listReplicas(alpha), n.listReplicas(beta)))
-	n.requireWait(alpha, ledger.Blocker{Ledger: beta, Reason: ledger.BlockWaiting})
+	n.requireWait(alpha, witness.Blocker{Ledger: beta, Reason: witness.BlockWaiting})
 	n.skipWitness(beta, gamma)
 	n.exchangeMessages()
 }
@@ -83,7 +84,7 @@ func TestWitnessThatLostBlocksItselfConfirmsNothing(t *testing.T) {
 	n.exchangeMessages()
 	n.powerOff(n.listRelayers())
 	n.restartFrom(disks)
-	n.requireWait(alpha, ledger.Blocker{Ledger: beta, Reason: ledger.BlockStopped})
+	n.requireWait(alpha, witness.Blocker{Ledger: beta, Reason: witness.BlockStopped})
 }
 
 func TestRestartedWitnessShowsTheCheckpointsOfBlocksThatAreNotFinal(t *testing.T) {
@@ -99,6 +100,7 @@ func TestRestartedWitnessShowsTheCheckpointsOfBlocksThatAreNotFinal(t *testing.T
 
 // The gaps between the calls would evict the evidence, and alpha prunes the checkpoint at its height.
 func TestEvidenceOutlastsASkippedWitness(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for _, test := range []struct {
 		protocol         string
 		isWitnessRunning bool
@@ -113,7 +115,7 @@ func TestEvidenceOutlastsASkippedWitness(t *testing.T) {
 		}
 		n.restartFrom(disks)
 		n.startAll(n.listRelayers())
-		n.requireWait(alpha, ledger.Blocker{Ledger: beta, Reason: ledger.BlockSilent})
+		n.requireWait(alpha, witness.Blocker{Ledger: beta, Reason: witness.BlockSilent})
 		n.skipWitness(alpha, beta)
 		for range 10 {
 			response := n.submitTransaction(alpha, n.SignOperations(alpha, &ir.Reconcile{}))
@@ -156,7 +158,7 @@ func TestEvidenceOfRevokedKeysAloneKeepsTheLedgerWaiting(t *testing.T) {
 	n.replaceKeys(func(first *registry.Epoch) { first.Revoked = true })
 	n.requireCode("", beta, &ir.RevisionTransaction{Revision: n.current.Revisions()[0]})
 	n.restartFrom(disks)
-	n.requireWait(alpha, ledger.Blocker{Ledger: beta, Reason: ledger.BlockAnswer})
+	n.requireWait(alpha, witness.Blocker{Ledger: beta, Reason: witness.BlockAnswer})
 	n.signRestore(beta)
 	n.waitForLeader(alpha)
 }
@@ -249,7 +251,7 @@ func TestRestoredLedgerWithoutTheRevisionWaitsForItsNeighbour(t *testing.T) {
 	n.signRestore(beta)
 	n.powerOff(n.listReplicas(beta))
 	n.restartFrom(disks)
-	n.requireWait(alpha, ledger.Blocker{Ledger: beta, Reason: ledger.BlockSilent})
+	n.requireWait(alpha, witness.Blocker{Ledger: beta, Reason: witness.BlockSilent})
 	n.startAll(n.listReplicas(beta))
 	n.waitForLeader(alpha)
 	if incarnation := n.getOverview(alpha).Restore.Incarnation; incarnation != 1 {
@@ -279,5 +281,5 @@ func TestRevocationThatEndsAStopLeavesTheRestartedLedgerWaiting(t *testing.T) {
 	n.waitForAlphaStop()
 	n.World.RunFor(2250 * time.Millisecond) // The revocation becomes final between two rounds of the poll.
 	n.replaceKeys(func(first *registry.Epoch) { first.Revoked = true })
-	n.requireWait(alpha, ledger.Blocker{Ledger: beta, Reason: ledger.BlockAnswer})
+	n.requireWait(alpha, witness.Blocker{Ledger: beta, Reason: witness.BlockAnswer})
 }

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/ledger/witness"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -44,10 +44,10 @@ func TestSkipOfAWitnessWithASlowTimeKeepsItsRollbackCheck(t *testing.T) {
 	n.setClocks(beta, -30*time.Second)
 	n.startAll(n.listReplicas(beta))
 	n.restartFrom(disks)
-	n.requireWait(alpha, ledger.Blocker{Ledger: beta, Reason: ledger.BlockClock})
+	n.requireWait(alpha, witness.Blocker{Ledger: beta, Reason: witness.BlockClock})
 	leader, _ := n.findWaitingLeader(alpha)
 	n.World.Post(leader, func() { n.GetReplica(leader).SkipWitnesses([]ir.LedgerID{beta}) })
-	n.requireWait(alpha, ledger.Blocker{Ledger: beta, Reason: ledger.BlockAnswer})
+	n.requireWait(alpha, witness.Blocker{Ledger: beta, Reason: witness.BlockAnswer})
 	if _, blockers := n.findWaitingLeader(alpha); !isContradiction(blockers[0]) {
 		t.Fatalf("alpha waits for %+v, expected a refusal with rolled_back", blockers)
 	}

@@ -1,15 +1,14 @@
 package compatibility
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/fallowmere/hopgate/internal/testnet"
 )
 
-// The backups of the replicas that still run ea271bc are the newer ones, so one of them leads.
+// The backups of the replicas that still run 635ed7f are the newer ones, so one of them leads.
 func TestRestoreDuringARollingUpgradeEndsWithTheUpgrade(t *testing.T) {
-	previous := getReleaseBinary(t, "ea271bc")
+	previous := getReleaseBinary(t, "635ed7f")
 	t.Parallel()
 	network, current := startEarlierPair(t, previous)
 	send := func(payload string) {
@@ -38,15 +37,4 @@ func TestRestoreDuringARollingUpgradeEndsWithTheUpgrade(t *testing.T) {
 	})
 	send("after")
 	network.MustRun("status", "b/a/inbox/10000000000001", "--wait")
-}
-
-// startEarlierPair starts the ledgers a and b with the binary at previous, and returns the path of this release's.
-func startEarlierPair(t *testing.T, previous string) (_ *testnet.Network, current string) {
-	basePort := testnet.ReservePorts(t, 64)
-	network := testnet.New(t, "")
-	current, network.Executable = network.Executable, previous
-	network.MustRun("up", "--base-port", fmt.Sprint(basePort), "--topology", testnet.WriteFile(t, "topology.yaml", `
-ledgers: [{name: a, replicas: 4, finality_delay_ms: 100}, {name: b, replicas: 4, finality_delay_ms: 100}]
-links: [{between: [a, b], protocol: light_client}]`))
-	return network, current
 }

@@ -21,17 +21,23 @@ func getReleaseBinary(t *testing.T, commit string) string {
 	return filepath.Join(directory, "hopgate-"+commit)
 }
 
-// TestUpgradeWithoutAStop follows the changelog's steps on a network of each release that has rolling upgrades.
-func TestUpgradeWithoutAStop(t *testing.T) {
-	for _, commit := range []string{"ea271bc", "635ed7f"} {
-		t.Run(commit, func(t *testing.T) {
-			t.Parallel()
-			testUpgradeWithoutAStop(t, getReleaseBinary(t, commit))
-		})
+// TestUpgradeFromEa271bcNeedsAStop kills the processes, which leaves the most to replay.
+func TestUpgradeFromEa271bcNeedsAStop(t *testing.T) {
+	previous := getReleaseBinary(t, "ea271bc")
+	t.Parallel()
+	run, proofs, archive := startEarlierRelease(t, previous, nil)
+	if result := run.Run("restart", "--rolling"); result.ExitCode == 0 || !strings.Contains(result.Stderr, "use `hopgate down`") {
+		t.Fatalf("restart --rolling exits %d with %q, expected a refusal that names down", result.ExitCode, result.Stderr)
 	}
+	run.MustRun("chaos", "kill", "--all")
+	run.MustRun("up")
+	run.finishUpgrade(proofs, archive)
 }
 
-func testUpgradeWithoutAStop(t *testing.T, previous string) {
+// TestUpgradeWithoutAStop follows the changelog's steps on a network of the previous release.
+func TestUpgradeWithoutAStop(t *testing.T) {
+	previous := getReleaseBinary(t, "635ed7f")
+	t.Parallel()
 	for name, replaceBinaries := range map[string]func(run *upgradeRun){
 		"rolling": func(run *upgradeRun) {
 			// Each group first has members of both releases.
@@ -97,4 +103,15 @@ func (r *upgradeRun) settleAndCheckMessages(proofs []string, archive string) {
 	testnet.WaitUntil(r.t, "the network is healthy", func() bool {
 		return r.Run("health", "--strict").ExitCode == 0
 	})
+}
+
+// startEarlierPair starts the ledgers a and b with the binary at previous, and returns the path of this release's.
+func startEarlierPair(t *testing.T, previous string) (_ *testnet.Network, current string) {
+	basePort := testnet.ReservePorts(t, 64)
+	network := testnet.New(t, "")
+	current, network.Executable = network.Executable, previous
+	network.MustRun("up", "--base-port", fmt.Sprint(basePort), "--topology", testnet.WriteFile(t, "topology.yaml", `
+ledgers: [{name: a, replicas: 4, finality_delay_ms: 100}, {name: b, replicas: 4, finality_delay_ms: 100}]
+links: [{between: [a, b], protocol: light_client}]`))
+	return network, current
 }

@@ -38,7 +38,7 @@ type checker struct {
 	verdicts   map[Reference]string
 }
 
-// Check checks record against the rules that docs/promises.md lists. clockTolerance is the greatest
+// Check checks record against the rules that docs/reference/promises.md lists. clockTolerance is the greatest
 // difference between the clocks of two machines.
 func Check(record *Record, clockTolerance time.Duration) *Report {
 	report := &Report{

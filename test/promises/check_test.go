@@ -208,14 +208,14 @@ func TestEveryRuleIsMutatedAndDocumented(t *testing.T) {
 	for _, mutation := range mutations {
 		mutatedRules = append(mutatedRules, mutation.rule)
 	}
-	document := readFiles(t, "../../docs/promises.md")
+	document := readFiles(t, "../../docs/reference/promises.md")
 	matches := regexp.MustCompile(`c\.fail(?:Send)?\("(\w+)"`).FindAllStringSubmatch(readFiles(t, "check*.go"), -1)
 	if len(matches) == 0 {
 		t.Fatal("found no rule in the checker's source")
 	}
 	for _, match := range matches {
 		if rule := match[1]; !slices.Contains(mutatedRules, rule) || !strings.Contains(document, "`"+rule+"`") {
-			t.Errorf("rule %s lacks a mutation or a row in docs/promises.md", rule)
+			t.Errorf("rule %s lacks a mutation or a row in docs/reference/promises.md", rule)
 		}
 	}
 }

@@ -1,5 +1,5 @@
 // Package promises records what a client sends to a running network and gets back, and checks that
-// record against the promises in docs/promises.md. It uses only Hopgate's public packages.
+// record against the promises in docs/reference/promises.md. It uses only Hopgate's public packages.
 package promises
 
 import (

@@ -36,7 +36,7 @@ func newBulkLoad(r *run, source string, bytesPerSecond float64, duration time.Du
 func (r *run) startLargeLedger(replicaCount int) (stateBytes float64) {
 	r.fixedTopology = &topology.Topology{
 		Ledgers: []topology.Ledger{
-			{Name: catchUpLedger, Replicas: replicaCount, FinalityDelay: 400},
+			{Name: catchUpLedger, Replicas: replicaCount, FinalityDelay: 400, Limits: topology.Limits{BacklogBytes: 8 * uint64(r.stateBytes)}},
 			{Name: "b", Replicas: 4, FinalityDelay: 400}, {Name: "c", Replicas: 4, FinalityDelay: 400},
 		},
 		Links: []topology.Link{
@@ -49,12 +49,12 @@ func (r *run) startLargeLedger(replicaCount int) (stateBytes float64) {
 	}
 	r.startNetwork()
 	requireValue(r.injector.HaltLink(r.ctx, catchUpLedger, "c", false))
-	// The state has each payload twice: in its unsettled message and in the outbox.
-	duration := time.Duration(float64(r.stateBytes) / 2 / backlogLogRate * float64(time.Second))
+	// The source withholds the messages behind the stopped link, so the state has each payload once.
+	duration := time.Duration(float64(r.stateBytes) / backlogLogRate * float64(time.Second))
 	filling := *r
 	filling.warmup, filling.drainTimeout = 0, 3*time.Second
 	filling.sendTraffic(traffic{loads: []bench.Load{newBulkLoad(r, catchUpLedger, backlogLogRate, duration)}})
-	return 2 * catchUpPayloadBytes * float64(filling.report.Sent-filling.report.Refused)
+	return catchUpPayloadBytes * float64(filling.report.Sent-filling.report.Refused)
 }
 
 // isReplicaCurrent reports whether catchUpReplica serves, and has applied nearly as many blocks as any other.

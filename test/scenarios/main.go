@@ -1,5 +1,5 @@
 // Command scenarios runs faults and unusual traffic on new networks on this machine, and compares the results with
-// their targets. It exits 1 on a miss. docs/scenarios.md describes the scenarios.
+// their targets. It exits 1 on a miss. docs/internals/scenarios.md describes the scenarios.
 package main
 
 import (

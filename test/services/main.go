@@ -1,4 +1,4 @@
-// Command services times the Go SDK's keyed sends, outcome lists, consumer groups and waits on a running network; see docs/performance.md.
+// Command services times the Go SDK's keyed sends, outcome lists, consumer groups and waits on a running network; see docs/reference/performance.md.
 package main
 
 import (

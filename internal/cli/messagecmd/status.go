@@ -88,7 +88,11 @@ func waitForDigest(
 ) (*client.Status, error) {
 	defer c.ShowProgress("")
 	status, err := network.WaitForOutcomeByDigest(ctx, id, digest, func(pending *client.Status) {
-		c.ShowProgress("at %s, blocked by %s, expected by %s", pending.At, pending.BlockedBy, formatTime(pending.ExpectedBy))
+		var expectation string
+		if !pending.ExpectedBy.IsZero() {
+			expectation = ", expected by " + formatTime(pending.ExpectedBy)
+		}
+		c.ShowProgress("at %s, blocked by %s%s", pending.At, pending.BlockedBy, expectation)
 	})
 	if err != nil && ctx.Err() != nil {
 		return nil, fmt.Errorf("stopped waiting; `hopgate status %s` shows the message: %w", network.FormatMessageID(id), err)

@@ -147,10 +147,14 @@ func newInitCommand(c *command.Context) *cobra.Command {
 			return err
 		}
 		c.ShowProgress("")
-		manifest := network.Manifest
+		manifest, assessment := network.Manifest, topology.AssessHosts(network.Registry.Records(), network.Hosts)
+		for _, line := range assessment.Describe() {
+			c.Logf("%s", line)
+		}
 		return c.Print(map[string]any{
 			"directory": c.Directory, "manifest": c.Directory.GetManifestPath(), "network": manifest.Network,
 			"ledgers": len(manifest.Ledgers), "links": len(manifest.Links), "processes": len(manifest.Processes),
+			"hosts": assessment,
 		}, "%s", describeNetwork(c, manifest))
 	}
 	return initCommand

@@ -16,7 +16,8 @@ import (
 	"github.com/fallowmere/hopgate/protocol/standard"
 )
 
-func newTopologyCommand(c *command.Context) *cobra.Command {
+// NewTopologyCommand returns the group topology, with subcommands besides its own.
+func NewTopologyCommand(c *command.Context, subcommands ...*cobra.Command) *cobra.Command {
 	generate := &cobra.Command{Use: "generate", Short: "Print a random topology; the same flags give the same one", Args: cobra.NoArgs}
 	var options topology.GenerateOptions
 	flags := generate.Flags()
@@ -45,7 +46,8 @@ func newTopologyCommand(c *command.Context) *cobra.Command {
 		}
 		return encoder.Encode(description)
 	}
-	group := &cobra.Command{Use: "topology", Short: "Generate topologies and flows"}
+	group := &cobra.Command{Use: "topology", Short: "Export, apply and generate topologies"}
+	group.AddCommand(subcommands...)
 	group.AddCommand(generate, &cobra.Command{
 		Use:   "flows",
 		Short: "Print the flows of the fallowmere preset as CSV",

@@ -18,7 +18,7 @@ type Case struct {
 	Input []byte
 	// Known are the signed revisions that the verifier has.
 	Known [][]byte
-	// Rule names the rule of docs/specification.md that refuses the proof. Like Code, it is empty for a valid one.
+	// Rule names the rule of docs/reference/specification.md that refuses the proof. Like Code, it is empty for a valid one.
 	Rule string
 	Code ir.Code
 	// Hop is the 1-based hop that the refusal names, or 0.

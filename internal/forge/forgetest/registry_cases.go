@@ -70,7 +70,7 @@ func listRevisionCases(tb testing.TB) []Case {
 	}
 }
 
-// listRecordCases returns cases of the rules for records. internal/crosscheck draws many more.
+// listRecordCases returns cases of the rules for records. test/e2e/typescript draws many more.
 func listRecordCases(tb testing.TB) (cases []Case) {
 	n := New(tb)
 	copyRecords := func() registry.Records {

@@ -102,6 +102,7 @@ func (c *Controller) admitLoads(transaction *ir.ClientTransaction, now ir.Time) 
 	if refusal := view.limits.Check(client, listRefusableLoads(loads, transaction), paths.getCost(), now); refusal != nil {
 		return c.describeRefusal(refusal, transaction)
 	}
+	view.limits.RecordAdmission(paths.getCost(), now)
 	if view.limits.Charge(client, loads, now); len(loads) > 0 || hasCall {
 		view.charged[transactionKey{client, transaction.Producer, transaction.Sequence}] = paths
 	}
@@ -184,6 +185,7 @@ func (c *Controller) listLoads(paths pathLoads) (loads []congestion.Load) {
 			addStage(congestion.KindApply, ledger.ID, 0, 0)
 		}
 		addLedger(c.parts.Block.Ledger)
+		addStage(congestion.KindCPU, c.parts.Block.LedgerID, 0, 0)
 		for _, link := range load.path.Links() {
 			profile := c.parts.Block.Registry.GetProfile(link)
 			if profile == nil {

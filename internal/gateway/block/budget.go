@@ -4,7 +4,7 @@ package block
 // each item. One unit costs a few nanoseconds and allocates a few bytes, so one count bounds a block's
 // time, its memory and its part of a state commit. The count decides what a block does. It must
 // therefore depend only on the replicated state, never on a cache, and these constants are part of
-// the rules (journal/budgets.md).
+// the rules (journal/decisions/budgets.md).
 const (
 	// MessageWork is the constant for a message that is loaded, sent or executed.
 	MessageWork = 1024
@@ -48,7 +48,7 @@ const (
 
 // WorkLimits has each class's budget per block. An item starts while its class has budget left, so
 // every class makes progress, and exceeds its limit by at most one item.
-// The sum bounds the memory and the written bytes of one block (journal/budgets.md).
+// The sum bounds the memory and the written bytes of one block (journal/decisions/budgets.md).
 var WorkLimits = [workClassCount]int{
 	WorkClients:          40 << 20,
 	WorkExecution:        24 << 20,

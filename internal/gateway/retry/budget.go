@@ -17,7 +17,7 @@ import (
 const (
 	// A resend costs one token, plus one per bytesPerToken.
 	bytesPerToken = 2048
-	// A resend that settles its message earns resendGain times its cost (journal/overload.md).
+	// A resend that settles its message earns resendGain times its cost (journal/decisions/overload.md).
 	resendGain, maxBalance = 3, 32000
 	// All sources of a dead hub resend at the same time, so they divide these rates, in tokens per second. networkBaseRate
 	// applies whatever the load, so that no queue and no report of one stops the resends.

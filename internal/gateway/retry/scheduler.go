@@ -1,5 +1,5 @@
 // Package retry decides over which path a source sends each message, and when it makes another attempt. It applies
-// from rules version 4 on (journal/routing-by-link-state.md).
+// from rules version 4 on (journal/decisions/routing-by-link-state.md).
 //
 // Its inputs are events: a saved message, an acknowledgement, a report, a revision and the block's time. Its
 // actions are attempts, which it makes through Messages. It uses no store. It has three kinds of state:

@@ -89,6 +89,16 @@ func (s *Scheduler) isBehindLastingStop(stream *Stream, path ir.Path, deadline i
 	return false
 }
 
+// FindStoppedLink returns the first link of path that is reported as stopped, or 0.
+func (s *Scheduler) FindStoppedLink(path ir.Path) ir.LinkID {
+	for _, id := range path.Links() {
+		if s.state.Links[id].isStopped() {
+			return id
+		}
+	}
+	return 0
+}
+
 // getFirstState returns the state of a new message that follows predecessor, which may be 0.
 func (s *Scheduler) getFirstState(stream *Stream, predecessor uint64) flightState {
 	if predecessor == 0 {

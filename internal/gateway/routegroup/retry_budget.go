@@ -8,7 +8,7 @@ import (
 const (
 	// A resent message costs one token, plus one per retryBytesPerToken. One that a later attempt settles
 	// earns its owner retryGain times its cost, so the rate rises above retryRate only while resends are
-	// not duplicates (journal/overload.md). A single owner can save up maxRetryTokens.
+	// not duplicates (journal/decisions/overload.md). A single owner can save up maxRetryTokens.
 	retryGain, maxRetryTokens = 3, 32000
 	retryBytesPerToken        = 2048
 )

@@ -53,6 +53,8 @@ type scheduler interface {
 	getRoundTrip(stream *outStream, path ir.Path) ir.Duration
 	// describeMessage returns the last attempt of message that no client requested, and whether it is deferred.
 	describeMessage(g group, message *backlog.Message) (last inspect.AttemptStatus, isDeferred bool)
+	// findStoppedLink returns the first link of path that is reported as stopped, or 0.
+	findStoppedLink(path ir.Path) ir.LinkID
 	// getOverdueSince returns since when g has had overdue messages, or 0.
 	getOverdueSince(g group) ir.Time
 }

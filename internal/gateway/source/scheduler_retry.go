@@ -156,4 +156,6 @@ func (retryScheduler) describeMessage(g group, message *backlog.Message) (inspec
 	return g.current.GetLastAttempt(message), g.current.Deferred.Contains(message.Sequence)
 }
 
+func (s retryScheduler) findStoppedLink(path ir.Path) ir.LinkID { return s.retry.FindStoppedLink(path) }
+
 func (retryScheduler) getOverdueSince(g group) ir.Time { return g.current.OverdueSince }

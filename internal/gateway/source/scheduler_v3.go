@@ -132,4 +132,6 @@ func (schedulerV3) describeMessage(g group, message *backlog.Message) (inspect.A
 	return g.v3.GetLastAttempt(message), g.v3.IsDeferred()
 }
 
+func (schedulerV3) findStoppedLink(ir.Path) ir.LinkID { return 0 }
+
 func (schedulerV3) getOverdueSince(g group) ir.Time { return g.v3.GetOverdueSince() }

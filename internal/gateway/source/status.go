@@ -46,6 +46,9 @@ func (s *Source) describeUnsettled(stream *outStream, group group, sequence uint
 	}
 	isFirstUnsent := stream.FirstUnsent.Contains(sequence)
 	status.IsWithheld = isFirstUnsent && last.Number == 1
+	if isFirstUnsent {
+		status.StoppedLink = s.scheduler.findStoppedLink(last.Path)
+	}
 	if !isFirstUnsent || status.IsWithheld {
 		status.Attempts = append(status.Attempts, message.First)
 	}

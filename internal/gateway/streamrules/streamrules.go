@@ -14,7 +14,7 @@ import (
 
 // AcknowledgementInterval is the least time between a stream's acknowledgements. Those of later
 // attempts follow at the next timer, because the source waits for them. Each acknowledgement costs
-// signature checks on its whole path, and a longer interval delays outcome callbacks (journal/scheduling.md).
+// signature checks on its whole path, and a longer interval delays outcome callbacks (journal/decisions/scheduling.md).
 const AcknowledgementInterval = 2 * ir.Second
 
 // GetAcknowledgementInterval adds at most a fortieth of the floor, which the source's round trip allows for.

@@ -123,19 +123,18 @@ func (e *Evidence) ListWitnesses() (witnesses []statemachine.Witness) {
 	return witnesses
 }
 
-// witnessQuery names the asking ledger and its registry revision. Its encoding continues with that ledger's
-// incarnation and its number of validator epochs. This release sends 0 for both, so that a witness of an earlier
-// release passes every missing revision too.
+// witnessQuery names the asking ledger and its registry revision. Its encoding ends with two reserved zeros.
 type witnessQuery struct {
-	ledger               ir.LedgerID
-	revision, epochCount uint64
+	ledger   ir.LedgerID
+	revision uint64
 }
 
 func decodeWitnessQuery(encoded []byte) (witnessQuery, error) {
 	reader := wire.NewReader(encoded)
 	reader.Version(witnessQueryVersion)
 	query := witnessQuery{ledger: ir.ReadLedgerID(reader), revision: reader.Uint()}
-	_, query.epochCount = reader.Uint(), reader.Uint()
+	reader.Bounded(0)
+	reader.Bounded(0)
 	return query, reader.Finish()
 }
 
@@ -146,9 +145,9 @@ func (e *Evidence) EncodeWitnessQuery() []byte {
 }
 
 // CheckWitnessQuery implements statemachine.Witnessed.
-func (e *Evidence) CheckWitnessQuery(encoded []byte) (acceptsReport bool, err error) {
-	query, err := decodeWitnessQuery(encoded)
-	return query.epochCount == 0, err
+func (e *Evidence) CheckWitnessQuery(encoded []byte) error {
+	_, err := decodeWitnessQuery(encoded)
+	return err
 }
 
 // AnswerWitnessQuery implements statemachine.Witnessed. The revisions that the asking ledger lacks precede the

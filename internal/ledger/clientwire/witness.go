@@ -9,8 +9,7 @@ import (
 
 // Kinds of frames between a ledger's leader and the replicas of its witnesses.
 const (
-	KindWitnessQuery  Kind = 0x2d
-	KindWitnessAnswer Kind = 0x3e
+	KindWitnessQuery Kind = 0x2d
 	// KindWitnessReport is an answer whose first item describes the witness itself.
 	KindWitnessReport Kind = 0x3d
 	// KindWitnessDiskReport is a KindWitnessReport from a witness without a leader.
@@ -31,12 +30,7 @@ type WitnessFrame struct {
 // IsWitnessFrame reports whether frame has the kind of a WitnessFrame.
 func IsWitnessFrame(frame []byte) bool {
 	return len(frame) > 0 &&
-		slices.Contains([]Kind{KindWitnessQuery, KindWitnessAnswer, KindWitnessReport, KindWitnessDiskReport}, Kind(frame[0]))
-}
-
-// HasReport reports whether the first item describes the witness.
-func (w WitnessFrame) HasReport() bool {
-	return w.Kind == KindWitnessReport || w.Kind == KindWitnessDiskReport
+		slices.Contains([]Kind{KindWitnessQuery, KindWitnessReport, KindWitnessDiskReport}, Kind(frame[0]))
 }
 
 // Encode returns the frame.
@@ -58,7 +52,7 @@ func DecodeWitnessFrame(frame []byte) (WitnessFrame, error) {
 	if kind == KindWitnessQuery && len(decoded.Items) != 1 {
 		reader.Fail("a witness query has %d items, expected 1", len(decoded.Items))
 	}
-	if decoded.HasReport() && len(decoded.Items) == 0 {
+	if (kind == KindWitnessReport || kind == KindWitnessDiskReport) && len(decoded.Items) == 0 {
 		reader.Fail("a witness report has no items, expected at least 1")
 	}
 	return decoded, reader.Finish()

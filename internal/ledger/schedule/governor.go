@@ -1,10 +1,6 @@
 package schedule
 
-import (
-	"time"
-
-	"github.com/fallowmere/hopgate/internal/actor"
-)
+import "time"
 
 const (
 	// hysteresis exceeds what one step changes the pressure.
@@ -74,11 +70,15 @@ type governor struct {
 	failureCounts [len(levels)]int
 }
 
-func newGovernor(config Config, now time.Duration) governor {
-	return governor{
+// newGovernor starts at the level of the current load. A leader that takes over on a busy network would otherwise fill
+// a finality delay with the blocks of the configured interval.
+func newGovernor(config Config, load Load, now time.Duration) governor {
+	g := governor{
 		level: baseLevel, thresholds: newThresholds(config),
 		finalityDelay: config.FinalityDelay, window: window{startedAt: now}, calmSince: now + config.FinalityDelay,
 	}
+	g.level = max(g.findLevel(observation{load, maxDelay.Seconds()}, -burstMargin), baseLevel)
+	return g
 }
 
 func (g *governor) addTransaction(messageCount int) {
@@ -113,7 +113,7 @@ func (g *governor) allowsShortestInterval(load observation) bool {
 }
 
 // advance ends the window if it is long enough. Only then does it call getLoad.
-func (g *governor) advance(getLoad func() actor.Load, now time.Duration) {
+func (g *governor) advance(getLoad func() Load, now time.Duration) {
 	length := now - g.window.startedAt
 	if length < windowLength {
 		return
@@ -140,6 +140,7 @@ func (g *governor) updateMeans(load observation, messageRate, batchRate float64)
 	mix(&g.meanLoad.delay, load.delay)
 	mix(&g.meanLoad.OwnCores, load.OwnCores)
 	mix(&g.meanLoad.Utilization, load.Utilization)
+	mix(&g.meanLoad.MedianUtilization, load.MedianUtilization)
 	mix(&g.meanLoad.RunQueueRatio, load.RunQueueRatio)
 	mix(&g.meanLoad.LoopBusyFraction, load.LoopBusyFraction)
 }

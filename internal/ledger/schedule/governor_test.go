@@ -18,11 +18,12 @@ const (
 // testLeader applies one block per interval.
 type testLeader struct {
 	governor
-	now              time.Duration
-	messageRate      float64
-	timeByLevel      [maxLevel + 1]time.Duration
-	changeCount      int
-	publicationDelay time.Duration
+	now               time.Duration
+	messageRate       float64
+	timeByLevel       [maxLevel + 1]time.Duration
+	changeCount       int
+	publicationDelay  time.Duration
+	medianUtilization float64
 	// pendingLevels has the level at each second of the last finality delay, oldest first.
 	pendingLevels []int
 }
@@ -30,7 +31,7 @@ type testLeader struct {
 func newTestLeader(config Config) *testLeader {
 	config.Interval = baseInterval
 	pendingLevels := slices.Repeat([]int{baseLevel}, int(config.FinalityDelay/time.Second))
-	return &testLeader{governor: newGovernor(config, 0), messageRate: busyMessageRate, pendingLevels: pendingLevels}
+	return &testLeader{governor: newGovernor(config, Load{}, 0), messageRate: busyMessageRate, pendingLevels: pendingLevels}
 }
 
 func (l *testLeader) runUntil(end time.Duration, load actor.Load, getLag func(now time.Duration) time.Duration) {
@@ -45,7 +46,7 @@ func (l *testLeader) runUntil(end time.Duration, load actor.Load, getLag func(no
 		if l.publicationDelay > 0 {
 			l.addPublication(l.publicationDelay)
 		}
-		l.advance(func() actor.Load { return load }, l.now+lag)
+		l.advance(func() Load { return Load{load, l.medianUtilization} }, l.now+lag)
 		if l.level != level {
 			l.changeCount++
 		}
@@ -242,5 +243,24 @@ func TestLoadStepLengthensTheIntervalInOneWindow(t *testing.T) {
 			}
 		}
 		machine.runFor(18*time.Second, 0.7)
+	}
+}
+
+func TestBusyMedianMachineLengthensTheIntervalWhateverTheDelays(t *testing.T) {
+	for medianUtilization, expectedPercent := range map[float64]time.Duration{0.5: 80, 0.675: 200, 0.73: 400} {
+		leader := newTestLeader(Config{Group: 1})
+		leader.publicationDelay, leader.medianUtilization = time.Millisecond, medianUtilization
+		leader.runUntil(20*time.Second, actor.Load{Cores: 2, Utilization: 0.5, RunQueueRatio: 1}, getNoLag)
+		if percent := levels[leader.level].percent; percent != expectedPercent {
+			t.Errorf("at a MedianUtilization of %.2f the interval is %d%% of the configured one, expected %d%%", medianUtilization, percent, expectedPercent)
+		}
+	}
+}
+
+func TestNewLeaderStartsAtTheLevelOfItsLoad(t *testing.T) {
+	for load, expectedLevel := range map[Load]int{{}: baseLevel, {Load: actor.Load{Cores: 2, Utilization: 0.3}}: baseLevel, {MedianUtilization: 0.85}: maxLevel} {
+		if level := newGovernor(Config{Interval: baseInterval}, load, 0).level; level != expectedLevel {
+			t.Errorf("the first level at %+v is %d, expected %d", load, level, expectedLevel)
+		}
 	}
 }

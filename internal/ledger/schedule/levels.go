@@ -9,7 +9,7 @@ import (
 // The p99 overhead is about two intervals plus the waits for a CPU, and the CPU for ticks is inversely proportional to
 // the interval. Each further step of the interval therefore costs more latency and frees less CPU, so it needs a
 // busier machine. The level is a fixed function of the load, with hysteresis: ledgers that share a machine need no
-// coordination to agree on it. journal/adaptive-ticks.md has the measurements.
+// coordination to agree on it. journal/decisions/adaptive-ticks.md has the measurements.
 var levels = [...]struct {
 	// percent of the configured interval is the time between ticks.
 	percent time.Duration
@@ -32,11 +32,21 @@ const (
 	// If the network fills a machine, its queues grow. At fullUtilization with short delays, other programs take whatever
 	// CPU a longer interval would free, so fullDelayFactor applies.
 	fullUtilization, fullDelayFactor = 0.98, 5
+	// If most machines are busy, no role can leave a saturated one, whose queues then last for seconds. So the median
+	// utilization above sharedUtilization counts sharedWeight times, whatever the delays (journal/decisions/saturated-machines.md).
+	sharedUtilization, sharedWeight = 0.60, 3
 )
+
+// Load is the load of a ledger's machines.
+type Load struct {
+	actor.Load
+	// MedianUtilization is that of the followers' median machine, or 0 if the ledger has one machine.
+	MedianUtilization float64
+}
 
 // observation is the load of a window, or a moving average of several.
 type observation struct {
-	actor.Load
+	Load
 	// delay is the mean time in seconds from a block's finality to its publication. Without any it is maxDelay.
 	delay float64
 }
@@ -64,7 +74,7 @@ func (t *thresholds) findLevel(load observation, margin float64) int {
 		maxPercent *= 1 + 2*margin
 	}
 	// A process that fills its cores by itself waits for its own work, which is in no run queue of the kernel.
-	ownPressure := load.LoopBusyFraction
+	ownPressure := max(load.LoopBusyFraction, sharedUtilization+sharedWeight*(load.MedianUtilization-sharedUtilization))
 	if load.Cores > 0 {
 		ownPressure = max(ownPressure, load.OwnCores/load.Cores)
 	}

@@ -4,14 +4,13 @@
 // Most of a block's cost is its certificate and its batches. Blocks with output, the regular ones, therefore
 // close on a grid of ticks, which the ledgers of one relayer share. New messages wait for a tick. Messages in
 // transit get a subtick if the tick is too late for their budget. Transactions without output get an interim
-// block, which needs no certificate. The interval follows the load. journal/block-schedule.md has the measurements.
+// block, which needs no certificate. The interval follows the load. journal/decisions/block-schedule.md has the measurements.
 package schedule
 
 import (
 	"math"
 	"time"
 
-	"github.com/fallowmere/hopgate/internal/actor"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -38,6 +37,8 @@ const (
 	lateSendFactor = 4
 	// maxSendPause is the pause after which a producer no longer aims at a tick.
 	maxSendPause = 500 * time.Millisecond
+	// maxRequestedLevel bounds what another ledger can ask for. It sees the effect only a finality delay later, and so overshoots.
+	maxRequestedLevel = 5
 	// minTickDistance keeps a small correction of the ledger's clock from repeating a tick.
 	minTickDistance = time.Millisecond
 )
@@ -52,13 +53,15 @@ type Config struct {
 	// Group is the result of FindGroup.
 	Group int
 	// GetLoad returns the load of the ledger's machines.
-	GetLoad func() actor.Load
+	GetLoad func() Load
 }
 
 // Scheduler is the schedule of one leader.
 type Scheduler struct {
 	config   Config
 	governor governor
+	// minLevel becomes requestedLevel at the next regular block.
+	minLevel, requestedLevel int
 	// origin plus the group's phase is a tick.
 	origin                                     time.Duration
 	lastAdmittedAt, lastBlockAt, lastRegularAt time.Duration
@@ -69,7 +72,7 @@ type Scheduler struct {
 // NewScheduler returns the schedule of an idle ledger whose leader starts at now.
 func NewScheduler(config Config, now time.Duration) Scheduler {
 	return Scheduler{
-		config: config, governor: newGovernor(config, now),
+		config: config, governor: newGovernor(config, config.GetLoad(), now),
 		lastAdmittedAt: -Never, lastBlockAt: -Never, lastRegularAt: -Never, sends: sendHistory{dueAt: -Never},
 	}
 }
@@ -79,8 +82,19 @@ func (s *Scheduler) SetOrigin(origin time.Duration) { s.origin = origin }
 
 // GetInterval returns the time between ticks: from 0.8 to 4 times the configured one, in whole milliseconds.
 func (s *Scheduler) GetInterval() time.Duration {
-	return (s.config.Interval * levels[s.governor.level].percent / 100).Round(time.Millisecond)
+	return (s.config.Interval * levels[max(s.governor.level, s.minLevel)].percent / 100).Round(time.Millisecond)
 }
+
+// GetSenderLevel returns the level that this ledger's own load asks of the ledgers that send to it, or 0.
+func (s *Scheduler) GetSenderLevel() int {
+	if s.governor.level <= baseLevel {
+		return 0
+	}
+	return s.governor.level
+}
+
+// FollowReceivers lengthens the interval to the highest GetSenderLevel of the ledger's receivers. Each tick costs them a batch.
+func (s *Scheduler) FollowReceivers(level int) { s.requestedLevel = min(level, maxRequestedLevel) }
 
 // RecordApplyLag reports the time from a block's finality to the start of its Apply.
 func (s *Scheduler) RecordApplyLag(lag time.Duration) { s.governor.addLag(lag) }
@@ -97,6 +111,7 @@ func (s *Scheduler) RecordBlock(now time.Duration, isInterim bool) {
 	if !isInterim {
 		s.lastRegularAt = now
 		s.governor.advance(s.config.GetLoad, now)
+		s.minLevel = s.requestedLevel
 	}
 }
 

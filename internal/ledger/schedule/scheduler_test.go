@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fallowmere/hopgate/internal/actor"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -21,7 +20,7 @@ var sendTiming = statemachine.Timing{StartsMessages: true}
 
 // newBusyScheduler returns a scheduler that has closed a block with a send at firstTick.
 func newBusyScheduler() *Scheduler {
-	s := NewScheduler(Config{Interval: testInterval, GetLoad: func() actor.Load { return actor.Load{} }}, 0)
+	s := NewScheduler(Config{Interval: testInterval, GetLoad: func() Load { return Load{} }}, 0)
 	for _, tick := range []time.Duration{firstTick - testInterval, firstTick} {
 		s.AddTransaction(&sendTiming, 1, tick-time.Millisecond, testTime)
 		s.RecordBlock(tick, false)
@@ -98,6 +97,20 @@ func TestSmallTransactionDoesNotTakeTheTickOfLateBatch(t *testing.T) {
 	for index, expected := range []time.Duration{now, firstTick + testInterval} {
 		if dueAt := s.AddTransaction(&sendTiming, 100, now, testTime).Regular; dueAt != expected {
 			t.Errorf("late batch %d is due %s after the tick, expected %s", index, dueAt-firstTick, expected-firstTick)
+		}
+	}
+}
+
+func TestSenderFollowsItsReceiversWithinABoundAndDoesNotPassThatOn(t *testing.T) {
+	s := newBusyScheduler()
+	for index, step := range []struct {
+		level    int
+		expected time.Duration
+	}{{3, testInterval * 160 / 100}, {255, testInterval * 280 / 100}, {0, testInterval}} {
+		s.FollowReceivers(step.level)
+		s.RecordBlock(firstTick+time.Duration(index+1)*2*testInterval, false)
+		if s.GetInterval() != step.expected || s.GetSenderLevel() != 0 {
+			t.Errorf("for level %d the interval is %s and the senders' level %d, expected %s and 0", step.level, s.GetInterval(), s.GetSenderLevel(), step.expected)
 		}
 	}
 }

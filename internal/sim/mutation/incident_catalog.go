@@ -9,7 +9,7 @@ func editGateway(fileName, oldText, newText string) Edit {
 // listIncidentBugs returns the bugs that rollbacks, stolen keys, clock steps, foreign disks, full applications and
 // cuts of agents reveal.
 func listIncidentBugs() []Mutation {
-	followClockStep := disableCondition("internal/ledger/clock_step.go", "if", "!c.limit.takeStep(step, now)")
+	followClockStep := disableCondition("internal/ledger/clock/step.go", "if", "!c.limit.takeStep(step, now)")
 	countOutage := Edit{Path: "protocol/optimistic/uptime.go", Old: "if !s.hasRulesV3() || gap", New: "if true || gap"}
 	return []Mutation{
 		newMutation("settlement_ignores_digest", sim.CheckFalseOutcome,
@@ -29,7 +29,7 @@ func listIncidentBugs() []Mutation {
 				"isRetained && digest != header.Extension.PredecessorDigest")),
 		newMutation("clock_step_moves_block_time", sim.CheckBlockTime, followClockStep),
 		newMutation("clock_step_shortens_window", sim.CheckWindow, followClockStep, Edit{
-			Path: "internal/ledger/clock_step.go", Old: "if s.size <= maxClockStep ||", New: "if true ||",
+			Path: "internal/ledger/clock/step.go", Old: "if s.size <= MaxClockStep ||", New: "if true ||",
 		}),
 		newMutation("outage_counts_towards_window", sim.CheckForgedClaim, countOutage),
 		newMutation("unconfirmed_claim_stands", sim.CheckForgedClaim, Edit{
@@ -57,16 +57,16 @@ func listIncidentBugs() []Mutation {
 		newMutation("stop_outlives_revocation", sim.CheckFalseStop,
 			editGateway("witness/rollback.go", "validators.GetEpoch(known.Epoch).Revoked", "validators == nil")),
 		newMutation("no_wait_for_witnesses", sim.CheckRollback,
-			disableCondition("internal/ledger/witness.go", "if", "!r.hasRunningMajority()")),
+			disableCondition("internal/ledger/witness/poll.go", "if", "!parts.Uptime.HasRunningMajority()")),
 		newMutation("true_cursor_contradicts_ledger", sim.CheckFalseStop,
 			editGateway("witness/accepted_statement.go", "stated.Sequence > e.chain.Links.GetCursor", "stated.Sequence >= e.chain.Links.GetCursor")),
 		newMutation("true_delivery_stops_ledger", sim.CheckFalseStop,
 			editGateway("witness/lost_delivery.go", `e.describeMissingBlock(checkpoint) != ""`, "true")),
 		newMutation("restore_drops_served_blocks", sim.CheckDigest,
-			Edit{Path: "internal/ledger/proven_index.go", Old: "|| !r.proposer.witnesses.isBlocking() ||", New: "|| false &&"},
+			Edit{Path: "internal/ledger/proof.go", Old: "|| !r.proposer.witnesses.IsBlocking() ||", New: "|| false &&"},
 			Edit{
-				Path: "internal/ledger/recovery_restore.go",
-				Old:  "(restoreTerm, r.proof.index)", New: "(restoreTerm, r.committer.index)",
+				Path: "internal/ledger/recovery/restore.go",
+				Old:  "(restoreTerm, r.proof.GetIndex())", New: "(restoreTerm, r.config.Disk.State().GetPosition().Index)",
 			}),
 		newMutation("restore_executes_again", sim.CheckExecution,
 			editGateway("destination/stream_ends.go", "d.markUnknown(stream, end.Next)", "")),

@@ -1,7 +1,7 @@
 // Package rawsocket transfers bytes over TCP without waking the Go runtime's monitor thread.
 //
 // An ordinary system call wakes that thread whenever the process was idle, which costs more than the
-// transfer (journal/transport.md). While it sleeps no goroutine is preempted, so code that keeps every
+// transfer (journal/decisions/transport.md). While it sleeps no goroutine is preempted, so code that keeps every
 // processor busy calls EnablePreemption.
 package rawsocket
 
@@ -71,6 +71,9 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 }
 
 func (c *Conn) tryRead(descriptor uintptr) bool {
+	if c.consecutiveReads == 0 { // The poller has just reported input.
+		delayAcknowledgements(descriptor)
+	}
 	// A non-blocking read does not sleep, so it cannot fail with EINTR.
 	c.readSize, c.readErr = readNonblocking(descriptor, c.input)
 	if errors.Is(c.readErr, syscall.EAGAIN) {

@@ -14,6 +14,14 @@ func writeNonblocking(descriptor uintptr, buffer []byte) (int, error) {
 	return transferBytes(unix.SYS_WRITE, descriptor, buffer)
 }
 
+// delayAcknowledgements keeps the next read from sending a TCP acknowledgement at once. That then shares the packet of
+// the next write within 40 ms, or covers further input. The kernel clears the option whenever the delay expires.
+func delayAcknowledgements(descriptor uintptr) {
+	var isQuick int32
+	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK,
+		uintptr(unsafe.Pointer(&isQuick)), unsafe.Sizeof(isQuick), 0) // A failure only costs packets.
+}
+
 // transferBytes bypasses the Go scheduler, which is correct for a call that cannot block.
 func transferBytes(call, descriptor uintptr, buffer []byte) (int, error) {
 	data := unsafe.SliceData(buffer)

@@ -267,7 +267,7 @@ type Attempt struct {
 	// deliver, cancel or expire.
 	Kind string  `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
 	Path []*Link `protobuf:"bytes,3,rep,name=path,proto3" json:"path,omitempty"`
-	// The source's block that made the attempt. Only the source sets height and time.
+	// The source's block that made the attempt. Only the source sets height and time. A withheld attempt is in no batch, and has no height.
 	Height uint64                 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
 	Time   *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=time,proto3" json:"time,omitempty"`
 	// When this attempt's outcome is final if nothing fails. Only the source sets it, and not for a withheld attempt.
@@ -436,7 +436,7 @@ type SourceStatus struct {
 	// The first attempt, if that was sent, and the last. It is never empty: see withheld.
 	Attempts   []*Attempt `protobuf:"bytes,4,rep,name=attempts,proto3" json:"attempts,omitempty"`
 	Cancelling bool       `protobuf:"varint,5,opt,name=cancelling,proto3" json:"cancelling,omitempty"`
-	// When the last attempt's outcome is final if nothing fails.
+	// When the last attempt's outcome is final if nothing fails. It is unset with withheld.
 	ExpectedBy *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=expected_by,json=expectedBy,proto3" json:"expected_by,omitempty"`
 	// When the source takes the last attempt to be lost.
 	SettleBy *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=settle_by,json=settleBy,proto3" json:"settle_by,omitempty"`
@@ -462,7 +462,9 @@ type SourceStatus struct {
 	// Set while the source has sent no attempt. attempts then holds only the planned one, for its path.
 	Withheld bool `protobuf:"varint,17,opt,name=withheld,proto3" json:"withheld,omitempty"`
 	// The time of the block that saved the message.
-	SavedAt       *timestamppb.Timestamp `protobuf:"bytes,18,opt,name=saved_at,json=savedAt,proto3" json:"saved_at,omitempty"`
+	SavedAt *timestamppb.Timestamp `protobuf:"bytes,18,opt,name=saved_at,json=savedAt,proto3" json:"saved_at,omitempty"`
+	// For a message whose first attempt was not sent: the first link of the last attempt's path that is reported as stopped.
+	StoppedLink   *Link `protobuf:"bytes,19,opt,name=stopped_link,json=stoppedLink,proto3" json:"stopped_link,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -619,6 +621,13 @@ func (x *SourceStatus) GetWithheld() bool {
 func (x *SourceStatus) GetSavedAt() *timestamppb.Timestamp {
 	if x != nil {
 		return x.SavedAt
+	}
+	return nil
+}
+
+func (x *SourceStatus) GetStoppedLink() *Link {
+	if x != nil {
+		return x.StoppedLink
 	}
 	return nil
 }
@@ -1253,7 +1262,7 @@ func (x *AvoidedLink) GetDelayMs() uint64 {
 // CongestedQueue is what a source's leader knows of one queue of a ledger or of a link.
 type CongestedQueue struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "commit" or "apply" of a ledger, or "claim", "relay" or "rate_limit" of a link.
+	// "commit", "apply" or "cpu" of a ledger, or "claim", "relay" or "rate_limit" of a link.
 	Stage string `protobuf:"bytes,1,opt,name=stage,proto3" json:"stage,omitempty"`
 	// The ledger, or the sender of the link.
 	Ledger  string `protobuf:"bytes,2,opt,name=ledger,proto3" json:"ledger,omitempty"`
@@ -1960,7 +1969,7 @@ const file_hopgate_v1_types_proto_rawDesc = "" +
 	"\achannel\x18\x02 \x01(\tR\achannel\x12)\n" +
 	"\x10channel_sequence\x18\x03 \x01(\x04R\x0fchannelSequence\x126\n" +
 	"\bdeadline\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\x12!\n" +
-	"\fpayload_size\x18\x05 \x01(\rR\vpayloadSize\"\xaf\x05\n" +
+	"\fpayload_size\x18\x05 \x01(\rR\vpayloadSize\"\xe4\x05\n" +
 	"\fSourceStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\averdict\x18\x02 \x01(\tR\averdict\x12*\n" +
@@ -1985,7 +1994,8 @@ const file_hopgate_v1_types_proto_rawDesc = "" +
 	"\x11channel_closed_by\x18\x0f \x01(\tR\x0fchannelClosedBy\x12\x16\n" +
 	"\x06caller\x18\x10 \x01(\tR\x06caller\x12\x1a\n" +
 	"\bwithheld\x18\x11 \x01(\bR\bwithheld\x125\n" +
-	"\bsaved_at\x18\x12 \x01(\v2\x1a.google.protobuf.TimestampR\asavedAt\"\x80\x01\n" +
+	"\bsaved_at\x18\x12 \x01(\v2\x1a.google.protobuf.TimestampR\asavedAt\x123\n" +
+	"\fstopped_link\x18\x13 \x01(\v2\x10.hopgate.v1.LinkR\vstoppedLink\"\x80\x01\n" +
 	"\x0fOperationResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.hopgate.v1.ErrorR\x05error\x12\x12\n" +
 	"\x04sent\x18\x02 \x03(\tR\x04sent\x12\x16\n" +
@@ -2156,30 +2166,31 @@ var file_hopgate_v1_types_proto_depIdxs = []int32{
 	21, // 10: hopgate.v1.SourceStatus.settle_by:type_name -> google.protobuf.Timestamp
 	21, // 11: hopgate.v1.SourceStatus.overdue_at:type_name -> google.protobuf.Timestamp
 	21, // 12: hopgate.v1.SourceStatus.saved_at:type_name -> google.protobuf.Timestamp
-	0,  // 13: hopgate.v1.OperationResult.error:type_name -> hopgate.v1.Error
-	21, // 14: hopgate.v1.Refusal.time:type_name -> google.protobuf.Timestamp
-	0,  // 15: hopgate.v1.Refusal.error:type_name -> hopgate.v1.Error
-	1,  // 16: hopgate.v1.Refusal.link:type_name -> hopgate.v1.Link
-	21, // 17: hopgate.v1.InboxGroup.progress_time:type_name -> google.protobuf.Timestamp
-	1,  // 18: hopgate.v1.OutboundLink.link:type_name -> hopgate.v1.Link
-	21, // 19: hopgate.v1.OutboundLink.oldest_time:type_name -> google.protobuf.Timestamp
-	1,  // 20: hopgate.v1.AvoidedLink.link:type_name -> hopgate.v1.Link
-	21, // 21: hopgate.v1.AvoidedLink.since:type_name -> google.protobuf.Timestamp
-	1,  // 22: hopgate.v1.CongestedQueue.link:type_name -> hopgate.v1.Link
-	1,  // 23: hopgate.v1.InboundLink.link:type_name -> hopgate.v1.Link
-	21, // 24: hopgate.v1.InboundLink.accepted_at:type_name -> google.protobuf.Timestamp
-	21, // 25: hopgate.v1.InboundLink.blocked_since:type_name -> google.protobuf.Timestamp
-	20, // 26: hopgate.v1.InboundLink.counters:type_name -> hopgate.v1.InboundLink.CountersEntry
-	21, // 27: hopgate.v1.InboundLink.window_end:type_name -> google.protobuf.Timestamp
-	21, // 28: hopgate.v1.Stream.oldest_time:type_name -> google.protobuf.Timestamp
-	21, // 29: hopgate.v1.Stream.overdue_since:type_name -> google.protobuf.Timestamp
-	21, // 30: hopgate.v1.StalledChannel.since:type_name -> google.protobuf.Timestamp
-	21, // 31: hopgate.v1.ApplicationState.deferred_since:type_name -> google.protobuf.Timestamp
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	1,  // 13: hopgate.v1.SourceStatus.stopped_link:type_name -> hopgate.v1.Link
+	0,  // 14: hopgate.v1.OperationResult.error:type_name -> hopgate.v1.Error
+	21, // 15: hopgate.v1.Refusal.time:type_name -> google.protobuf.Timestamp
+	0,  // 16: hopgate.v1.Refusal.error:type_name -> hopgate.v1.Error
+	1,  // 17: hopgate.v1.Refusal.link:type_name -> hopgate.v1.Link
+	21, // 18: hopgate.v1.InboxGroup.progress_time:type_name -> google.protobuf.Timestamp
+	1,  // 19: hopgate.v1.OutboundLink.link:type_name -> hopgate.v1.Link
+	21, // 20: hopgate.v1.OutboundLink.oldest_time:type_name -> google.protobuf.Timestamp
+	1,  // 21: hopgate.v1.AvoidedLink.link:type_name -> hopgate.v1.Link
+	21, // 22: hopgate.v1.AvoidedLink.since:type_name -> google.protobuf.Timestamp
+	1,  // 23: hopgate.v1.CongestedQueue.link:type_name -> hopgate.v1.Link
+	1,  // 24: hopgate.v1.InboundLink.link:type_name -> hopgate.v1.Link
+	21, // 25: hopgate.v1.InboundLink.accepted_at:type_name -> google.protobuf.Timestamp
+	21, // 26: hopgate.v1.InboundLink.blocked_since:type_name -> google.protobuf.Timestamp
+	20, // 27: hopgate.v1.InboundLink.counters:type_name -> hopgate.v1.InboundLink.CountersEntry
+	21, // 28: hopgate.v1.InboundLink.window_end:type_name -> google.protobuf.Timestamp
+	21, // 29: hopgate.v1.Stream.oldest_time:type_name -> google.protobuf.Timestamp
+	21, // 30: hopgate.v1.Stream.overdue_since:type_name -> google.protobuf.Timestamp
+	21, // 31: hopgate.v1.StalledChannel.since:type_name -> google.protobuf.Timestamp
+	21, // 32: hopgate.v1.ApplicationState.deferred_since:type_name -> google.protobuf.Timestamp
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_hopgate_v1_types_proto_init() }

@@ -1,4 +1,4 @@
-// Measures verification, and sends on the demo network that internal/crosscheck starts. Argument: the network directory.
+// Measures verification, and sends on the demo network that test/e2e/typescript starts. Argument: the network directory.
 import { Client, HopgateError, Registry, verifyProof } from "../src/index.js";
 import { getVectorProof, readVectorFile } from "./fixtures.js";
 

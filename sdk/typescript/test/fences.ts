@@ -1,4 +1,4 @@
-// Tests ordered batches, on the network of the ledgers a and b that internal/crosscheck starts at rules version 3.
+// Tests ordered batches, on the network of the ledgers a and b that test/e2e/typescript starts at rules version 3.
 // Arguments: the network directory and the hopgate binary.
 import assert from "node:assert/strict";
 import { test } from "node:test";

@@ -1,5 +1,5 @@
 // Tests the client against a replica's limits, cursors, roles and moves, on the demo network that
-// internal/crosscheck starts. Arguments: the network directory, the hopgate binary and the first of 8 free ports.
+// test/e2e/typescript starts. Arguments: the network directory, the hopgate binary and the first of 8 free ports.
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { test, type TestContext } from "node:test";

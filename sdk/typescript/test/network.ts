@@ -1,4 +1,4 @@
-// Tests the client on the demo network that internal/crosscheck starts. Arguments: the network directory and the hopgate binary.
+// Tests the client on the demo network that test/e2e/typescript starts. Arguments: the network directory and the hopgate binary.
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { once } from "node:events";
@@ -159,8 +159,8 @@ test("a revision is fetched from a ledger and from the directory", OPTIONS, asyn
   }
 });
 
-test("the example of docs/typescript.md runs", OPTIONS, async () => {
-  const manual = await readFile(new URL("../../../../docs/typescript.md", import.meta.url), "utf8");
+test("the example of docs/guide/typescript.md runs", OPTIONS, async () => {
+  const manual = await readFile(new URL("../../../../docs/guide/typescript.md", import.meta.url), "utf8");
   const script = [...manual.matchAll(/```js\n(.*?)```/gs)]
     .map((match) => match[1])
     .join("")

@@ -1,4 +1,4 @@
-// Tests a client whose revision 1 the ledgers a and b lack, on the network that internal/crosscheck starts.
+// Tests a client whose revision 1 the ledgers a and b lack, on the network that test/e2e/typescript starts.
 // Arguments: the network directory, the hopgate binary and the client's bundle.
 import assert from "node:assert/strict";
 import { test } from "node:test";

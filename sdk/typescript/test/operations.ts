@@ -1,5 +1,5 @@
 // Tests clients that stay open during an operator's commands, on the network of the ledgers a and b that
-// internal/crosscheck starts. Arguments: the network directory and the hopgate binary.
+// test/e2e/typescript starts. Arguments: the network directory and the hopgate binary.
 import assert from "node:assert/strict";
 import { X509Certificate } from "node:crypto";
 import { readFile, writeFile } from "node:fs/promises";

@@ -97,6 +97,27 @@ test("a withheld message is not traced as dropped", async () => {
   assert.match(reason, /^the source holds it back [^;]*$/);
 });
 
+test("a message that is or was withheld names the stopped link and claims no delivery", async () => {
+  const registry = { records: { links: new Map() }, resolveLedger: () => ({ finality_delay_ms: 0 }) } as unknown as Registry;
+  const attempt = { ...createAttempt(0), kind: "cancel" };
+  for (const withheld of [true, false]) {
+    const source = { attempts: [attempt], withheld, cancelling: true, stoppedLink: { id: 2, from: "a", to: "b" } };
+    const {
+      late,
+      blockedBy,
+      reason = "",
+    } = await explainPending(
+      () => registry,
+      source,
+      undefined,
+      () => Promise.resolve({}),
+    );
+    assert.deepEqual([late, blockedBy], [true, "relay"]);
+    assert.match(reason, /a->b is reported as stopped.*a cancellation is requested/);
+    assert.doesNotMatch(reason, /still executes/);
+  }
+});
+
 test("a closed channel is named with its failed message", async () => {
   const source = { attempts: [createAttempt(0)], channelClosedBy: "a/b/inbox/1" };
   const { blockedBy, reason = "" } = await explainPending(

@@ -1,4 +1,4 @@
-// Tests an ordered channel across an outage, on the network of the ledgers a and b that internal/crosscheck starts.
+// Tests an ordered channel across an outage, on the network of the ledgers a and b that test/e2e/typescript starts.
 // Arguments: the network directory and the hopgate binary.
 import assert from "node:assert/strict";
 import { test } from "node:test";

@@ -1,5 +1,5 @@
 // Tests the client across restores of both ends, on the network of the ledgers a and b that
-// internal/crosscheck starts. Arguments: the network directory and the hopgate binary.
+// test/e2e/typescript starts. Arguments: the network directory and the hopgate binary.
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Client } from "../src/index.js";

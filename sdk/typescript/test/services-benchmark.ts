@@ -1,4 +1,4 @@
-// Times keyed sends, waits and the outcome log on a running network with the ledgers a, b and c; see docs/performance.md.
+// Times keyed sends, waits and the outcome log on a running network with the ledgers a, b and c; see docs/reference/performance.md.
 // Arguments: the network directory, the number of messages, and one of produce, keyed, outcomes, wait and idle.
 import { randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";

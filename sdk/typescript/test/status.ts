@@ -1,5 +1,5 @@
 // Tests the status of messages whose ends disagree after a restore, on the network of the ledgers a and b that
-// internal/crosscheck starts. Arguments: the network directory and the hopgate binary.
+// test/e2e/typescript starts. Arguments: the network directory and the hopgate binary.
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";

@@ -1,4 +1,4 @@
-// Verifies one base64 proof per line of standard input, and prints one result per line for internal/crosscheck.
+// Verifies one base64 proof per line of standard input, and prints one result per line for test/e2e/typescript.
 // Further fields of a line are the signed revisions that the verifier knows.
 import { createInterface } from "node:readline";
 import { HopgateError, Registry, verifyProof } from "../src/verifier/index.js";

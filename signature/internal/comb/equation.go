@@ -1,6 +1,6 @@
 // Package comb evaluates the Ed25519 equation for keys that are used often, with a table of multiples of each key:
 // the fixed-base comb method with signed digits. It needs no decompression of a signature's point, and only seven
-// doublings (journal/key-tables.md). All of its input is public, and it does not run in constant time.
+// doublings (journal/decisions/key-tables.md). All of its input is public, and it does not run in constant time.
 package comb
 
 import (

@@ -1,4 +1,4 @@
-// One worker of a consumer group. docs/api.md describes the calls.
+// One worker of a consumer group. docs/reference/api.md describes the calls.
 import { randomUUID } from "node:crypto";
 import { setImmediate, setTimeout as sleep } from "node:timers/promises";
 import { checkRule, HopgateError, quoteText } from "../verifier/errors.js";

@@ -156,15 +156,18 @@ export class ReplicaSet {
     for (let failureCount = 0; ; failureCount++) {
       signal?.throwIfAborted();
       const endpoint = this.#selectEndpoint();
+      let firstMessageAt: number | undefined;
       try {
         for await (const message of endpoint.follow(method, buildRequest(), this.#getTimeout(failureCount))) {
           await this.confirmation.checkReplica(endpoint.name);
-          failureCount = 0;
+          firstMessageAt ??= performance.now();
           signal?.throwIfAborted();
           yield message;
         }
       } catch (error) {
         if (!isRetryable(error)) throw error;
+        // A replica that answers and then ends the stream at once would otherwise be retried without a delay.
+        if (firstMessageAt !== undefined && performance.now() - firstMessageAt >= MAX_BACKOFF_MS) failureCount = 0;
         await this.#recordFailure(endpoint, error, failureCount);
       }
     }

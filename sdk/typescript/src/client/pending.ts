@@ -85,6 +85,30 @@ async function walkAttempts(getRegistry: () => Registry, source: SourceStatus, f
   return isSamePath && onPath.blockedBy === "finality" && PATH_FAULTS.includes(earlier.blockedBy) ? earlier : onPath;
 }
 
+/** Is `walkAttempts`, and names the stopped link ahead of a message that is or was withheld. */
+async function traceMessage(getRegistry: () => Registry, source: SourceStatus, find: FindArrival): Promise<Explanation> {
+  const passedLinkIds = new Set<number>();
+  const findAndRecord: FindArrival = async (link, height) => {
+    const arrival = await find(link, height);
+    if (arrival?.accepted) passedLinkIds.add(link.id);
+    return arrival;
+  };
+  const onPath = source.withheld ? {} : await walkAttempts(getRegistry, source, findAndRecord);
+  const link = source.stoppedLink;
+  if (!link || passedLinkIds.has(link.id) || !(source.withheld || onPath.blockedBy === "finality")) return onPath;
+  const [arrival, name] = [await find(link, MAX_HEIGHT), `${link.from}->${link.to}`];
+  if (!arrival) return { blockedBy: "ledger_unreachable", reason: `ledger ${link.to} on the path does not answer` };
+  if (arrival.blocked) return { blockedBy: "link", reason: `link ${name} accepts nothing: ${arrival.blocked}` };
+  return { blockedBy: "relay", reason: `the relay over ${name} is reported as stopped; \`hopgate health\` shows why` };
+}
+
+function describeCancellation({ withheld, attempts }: SourceStatus): string {
+  if (withheld) return "a cancellation is requested";
+  return (attempts?.[0]?.kind ?? "deliver") === "deliver"
+    ? "a cancellation is requested, but a delivery that arrives before it still executes the message"
+    : "a cancellation is requested, so the message executes only if a delivery was sent before it and arrives first";
+}
+
 /** Explains a message that the source has not settled. `atDestination` is what the destination says that it waits for. */
 export async function explainPending(
   getRegistry: () => Registry,
@@ -93,7 +117,7 @@ export async function explainPending(
   find: FindArrival,
 ): Promise<Explanation & Pick<Pending, "late">> {
   if (atDestination) return { ...atDestination, late: true };
-  const onPath = await walkAttempts(getRegistry, source, find);
+  const onPath = await traceMessage(getRegistry, source, find);
   const isOverdue = hasPassed(source.overdueAt) || hasPassed(source.settleBy);
   const isPathFault = PATH_FAULTS.includes(onPath.blockedBy);
   const addCause = (blockedBy: Blocker | undefined, cause: string) => ({
@@ -104,18 +128,15 @@ export async function explainPending(
   });
   if (source.channelClosedBy) return addCause("channel_closed", `${source.channelClosedBy} has failed, which closed the ordered channel`);
   if (hasPassed(source.header?.deadline)) return addCause("deadline", "the deadline has passed");
-  if (source.cancelling) {
-    onPath.reason = `${onPath.reason ?? ""}; a cancellation is requested, but a delivery that arrives before it still executes the message`;
-  }
+  if (source.cancelling) onPath.reason = [onPath.reason, describeCancellation(source)].filter(Boolean).join("; ");
   if (source.noPath) return addCause("no_path", `the source has no path for another attempt: ${source.noPath}`);
   if (source.deferred && !isPathFault) {
     const reason = "the destination's application has deferred it, and the source retries; `hopgate health` shows why";
     return { late: true, blockedBy: "application", reason };
   }
   if (source.withheld) {
-    // The trace has followed a batch without the message, and shows only a fault of the path.
     const cause = "the source holds it back behind a stopped link, a backlog or an earlier message of its channel";
-    return isPathFault ? addCause(onPath.blockedBy, cause) : { late: true, blockedBy: "retry", reason: cause };
+    return addCause(isPathFault ? onPath.blockedBy : "retry", cause);
   }
   if (!isOverdue) return { ...onPath, late: onPath.late ?? isPathFault };
   const keepsBlocker = isPathFault || onPath.blockedBy === "challenge_window";

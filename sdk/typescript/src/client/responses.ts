@@ -31,6 +31,7 @@ export interface RawLink {
   to: string;
 }
 export interface RawAttempt {
+  kind?: string;
   path: RawLink[];
   height: string;
   time: string;
@@ -50,6 +51,7 @@ interface RawSourceStatus {
   overdueAt?: string;
   deferred?: boolean;
   withheld?: boolean;
+  stoppedLink?: RawLink;
   cancelling?: boolean;
   channelClosedBy?: string;
   noPath?: string;
@@ -162,7 +164,7 @@ export interface OutcomePage {
   cursor: string;
 }
 
-/** What a pending message waits for. docs/api.md describes the values. */
+/** What a pending message waits for. docs/reference/api.md describes the values. */
 export type Blocker =
   | "finality"
   | "challenge_window"

@@ -1,5 +1,5 @@
 // Command promises puts load on a running network, checks what it observes against
-// docs/promises.md, and prints a JSON report. It exits 1 unless the verdict is clean.
+// docs/reference/promises.md, and prints a JSON report. It exits 1 unless the verdict is clean.
 package main
 
 import (

@@ -1,0 +1,46 @@
+package api
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"testing"
+)
+
+type writeRecorder [][]byte
+
+func (r *writeRecorder) Write(data []byte) (int, error) {
+	*r = append(*r, slices.Clone(data))
+	return len(data), nil
+}
+
+func encodeWindowUpdate(increment uint32) []byte {
+	return binary.BigEndian.AppendUint32(append(slices.Clone(windowUpdatePrefix), 0, 0, 0, 1), increment)
+}
+
+func TestWindowUpdatesWaitOnlyForTheNextFrameOrTheCreditLimit(t *testing.T) {
+	small, half := encodeWindowUpdate(4096), encodeWindowUpdate(maxHeldCredit/2)
+	dataHeader := []byte{0, 0, windowUpdateSize, 0, 0, 0, 0, 0, 1}
+	dataFrame := slices.Concat(dataHeader, small)
+	for _, test := range []struct {
+		name            string
+		input, expected [][]byte
+	}{
+		{"small updates", [][]byte{small, slices.Concat(small, small)}, nil},
+		{"a response", [][]byte{small, small, dataFrame, small}, [][]byte{slices.Concat(small, small, dataFrame)}},
+		{"the limit", [][]byte{half, half, small, half}, [][]byte{slices.Concat(half, half, small)}},
+		{"an update before a response", [][]byte{slices.Concat(small, dataFrame)}, [][]byte{slices.Concat(small, dataFrame)}},
+		{"a payload with the bytes of an update", [][]byte{dataHeader, small, small}, [][]byte{dataHeader, small}},
+	} {
+		var actual writeRecorder
+		writer := windowUpdateWriter{destination: &actual}
+		for _, data := range test.input {
+			if size, err := writer.Write(data); size != len(data) || err != nil {
+				t.Errorf("%s: Write returned %d and %v, expected %d", test.name, size, err, len(data))
+			}
+		}
+		if !slices.EqualFunc(actual, test.expected, bytes.Equal) {
+			t.Errorf("%s: the writes are %x, expected %x", test.name, actual, test.expected)
+		}
+	}
+}

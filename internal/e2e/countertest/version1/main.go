@@ -1,9 +1,0 @@
-// Command version1 is hopgate with version 1 of the counter application.
-package main
-
-import (
-	"github.com/fallowmere/hopgate"
-	"github.com/fallowmere/hopgate/internal/e2e/countertest"
-)
-
-func main() { hopgate.Main(countertest.Version1{}) }

@@ -1,9 +1,0 @@
-package e2e_test
-
-import (
-	"testing"
-
-	"github.com/fallowmere/hopgate/internal/testnet"
-)
-
-func TestMain(m *testing.M) { testnet.Main(m) }

@@ -1,0 +1,237 @@
+// Package balancer moves a ledger's leadership and its signers away from busy or drained machines.
+package balancer
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/fallowmere/hopgate/internal/actor"
+	"github.com/fallowmere/hopgate/internal/balance"
+	"github.com/fallowmere/hopgate/internal/ledger/certify"
+	"github.com/fallowmere/hopgate/internal/ledger/consensus"
+	"github.com/fallowmere/hopgate/internal/ledger/group"
+	"github.com/fallowmere/hopgate/internal/ledger/proof"
+	"github.com/fallowmere/hopgate/internal/ledger/subscription"
+	"github.com/fallowmere/hopgate/internal/wire"
+)
+
+// A leader that has work asks its followers on other hosts for their load once a second, and hands over when package
+// balance says so. A ledger on one host sends none of these frames, and an idle one neither.
+
+const loadQueryTickCount = 5
+
+// Flags of a group.FrameLoadQuery.
+const (
+	// queryPeers asks for the round trips to the other members. A leader's long round trips do not show which end is slow.
+	queryPeers byte = 1 << iota
+	// querySuccessor tells the receiver to connect to the other members and to the roster, because it is about to lead.
+	querySuccessor
+)
+
+// Parts is what a balancer uses. It only reads Node and Proof, and changes only the preferred signers of Certifier.
+type Parts struct {
+	Node        *consensus.Node
+	Proof       *proof.Proof
+	Certifier   *certify.Certifier
+	Subscribers *subscription.Hub
+	// IsRemote reports whether peer runs on another host.
+	IsRemote func(peer *group.Member) bool
+	// HasOwnHost, unless nil, returns balance.Report.HasOwnHost.
+	HasOwnHost func() bool
+	// GetApplyDelay returns how long a final block has not been ready to apply.
+	GetApplyDelay func() time.Duration
+}
+
+// Leader is the state of a leader at a heartbeat tick.
+type Leader struct {
+	// CanHandOver is set if it serves and holds no transactions.
+	CanHandOver, IsDrained bool
+	// HasLoadFrames is false while a member may be of a release that lacks them.
+	HasLoadFrames bool
+	// IsLate is set if a block waits for it.
+	IsLate bool
+}
+
+// Balancer is a replica's part in moving the leadership.
+type Balancer struct {
+	env   actor.Environment
+	group *group.Group
+	loads Loads
+	parts Parts
+
+	sampler balance.Sampler
+	policy  balance.Balancer
+	// lastWriteDuration is that of the log write that ended at the monotonic time lastWriteAt.
+	lastWriteDuration, lastWriteAt time.Duration
+	// tickCommit is a leader's commit index at its previous tick.
+	tickCommit uint64
+	// successor gets the leadership at the next tick at which it is current, before successorExpiresAt.
+	successor          *group.Member
+	successorExpiresAt time.Duration
+}
+
+// New returns a balancer that has seen no leader.
+func New(env actor.Environment, members *group.Group, loads Loads, parts Parts) *Balancer {
+	return &Balancer{env: env, group: members, loads: loads, parts: parts}
+}
+
+// RecordLogWrite follows each log write.
+func (b *Balancer) RecordLogWrite(duration time.Duration) {
+	b.lastWriteDuration, b.lastWriteAt = duration, b.env.Elapsed()
+}
+
+// RecordLeaderChange counts every new leader against the rate of moves, so that all members agree on what is left.
+func (b *Balancer) RecordLeaderChange(now time.Duration) {
+	b.policy.RecordMove(now)
+	b.successor = nil
+}
+
+// getLocalDelay returns how long the replica's log write takes, or how long a final block has not been ready to apply.
+func (b *Balancer) getLocalDelay() (delay time.Duration) {
+	now := b.env.Elapsed()
+	if now-b.lastWriteAt < balance.MaxSampleAge {
+		delay = b.lastWriteDuration
+	}
+	return max(delay, b.parts.Node.GetWriteAge(), b.parts.GetApplyDelay())
+}
+
+// getMajorityRoundTrip returns the round-trip time to the nearest peers that form a majority with the replica.
+func (b *Balancer) getMajorityRoundTrip() time.Duration {
+	delays := make([]time.Duration, len(b.group.Peers))
+	for index, peer := range b.group.Peers {
+		delays[index] = b.loads[peer.Index].roundTrip.GetDelay(b.env.Elapsed())
+	}
+	slices.Sort(delays)
+	return delays[b.group.Majority-2]
+}
+
+func (b *Balancer) sampleLoad(networkDelay time.Duration) balance.Report {
+	return b.sampler.AddSample(b.env.GetLoad(), networkDelay, b.getLocalDelay(), b.env.Elapsed())
+}
+
+func (b *Balancer) sendQuery(peer *group.Member, flags byte) {
+	b.env.Send(peer.Name, append(b.group.StartFrame(peer, group.FrameLoadQuery, 1), flags))
+}
+
+// ReceiveQuery handles a group.FrameLoadQuery. A replica that cannot lead does not answer.
+func (b *Balancer) ReceiveQuery(peer *group.Member, reader *wire.Reader, canLead bool) error {
+	flags := reader.Byte()
+	if err := reader.Finish(); err != nil || !canLead {
+		return err
+	}
+	var networkDelay time.Duration
+	if flags != 0 && peer == b.parts.Node.GetLeader() {
+		networkDelay = b.getMajorityRoundTrip()
+		for _, other := range b.group.Peers {
+			if other != peer {
+				b.sendQuery(other, 0)
+			}
+		}
+		if flags&querySuccessor != 0 {
+			b.parts.Subscribers.SendStatusToRoster()
+			return nil
+		}
+	}
+	report := b.sampleLoad(networkDelay)
+	b.env.Send(peer.Name, report.Append(b.group.StartFrame(peer, group.FrameLoadReport, 0)))
+	return nil
+}
+
+// HandleTick runs at each heartbeat tick of a leader. It returns the member to hand over to now, or nil.
+func (b *Balancer) HandleTick(leader Leader) *group.Member {
+	now, successor, previousCommit := b.env.Elapsed(), b.successor, b.tickCommit
+	b.successor, b.tickCommit = nil, b.parts.Node.GetCommitIndex()
+	if leader.IsDrained && leader.CanHandOver {
+		return b.chooseDrainSuccessor(b.listCurrentFollowers(previousCommit), leader.HasLoadFrames)
+	}
+	hasWork := b.parts.Node.GetTimeSinceAppend() < balance.MaxSampleAge || leader.IsLate
+	if !slices.ContainsFunc(b.group.Peers, b.parts.IsRemote) || !hasWork || !leader.CanHandOver || !leader.HasLoadFrames {
+		return nil
+	}
+	own := b.sampleLoad(b.getMajorityRoundTrip())
+	own.HasOwnHost = b.parts.HasOwnHost != nil && b.parts.HasOwnHost()
+	followers := b.listCurrentFollowers(previousCommit)
+	var candidates []balance.Candidate
+	for _, peer := range followers {
+		if load := &b.loads[peer.Index]; now < load.expiresAt && b.parts.IsRemote(peer) {
+			// All members do the same work apart from leading.
+			candidate := balance.Candidate{Report: load.report, ID: peer.Index, Cost: balance.EstimateCost(own.OwnCores - load.report.OwnCores)}
+			candidate.NetworkDelay = cmp.Or(load.report.NetworkDelay, load.roundTrip.GetDelay(now))
+			candidates = append(candidates, candidate)
+		}
+	}
+	if b.parts.Node.GetTickCount()%loadQueryTickCount == 0 {
+		// The queries' headers announce the move.
+		b.parts.Certifier.SetPreferredSigners(moveSigner(b.parts.Certifier.GetPreferredSigners(), candidates, b.env.Random()))
+		var flags byte
+		if own.NetworkDelay > balance.NetworkTolerance {
+			flags = queryPeers
+		}
+		for _, peer := range b.group.Peers {
+			if b.parts.IsRemote(peer) {
+				b.sendQuery(peer, flags)
+			}
+		}
+	}
+	if slices.Contains(followers, successor) {
+		return successor
+	}
+	// A leader that lacks CPU reads its followers' frames in bursts. The ticks between those say nothing about them.
+	if successor != nil && now < b.successorExpiresAt {
+		b.successor = successor
+		return nil
+	}
+	if len(followers) == 0 {
+		return nil
+	}
+	if index, cause := b.policy.Decide(&own, candidates, now, b.env.Random()); cause != balance.CauseNone {
+		b.successor, b.successorExpiresAt = b.group.Members[index], now+balance.MaxSampleAge
+		b.env.Logger().Info("handing over the leadership", "ledger", b.group.Ledger, "successor", b.successor.Name, "cause", cause,
+			"utilization", own.Utilization, "successor_utilization", b.loads[b.successor.Index].report.Utilization,
+			"stolen_fraction", own.StolenFraction, "run_queue_ratio", own.RunQueueRatio,
+			"network_delay", own.NetworkDelay, "local_delay", own.LocalDelay)
+		b.parts.Subscribers.SendRoster(b.successor)
+		b.sendQuery(b.successor, querySuccessor)
+	}
+	return nil
+}
+
+// moveSigner replaces at most one of the bitmap signers by a follower on a better machine. A signer on a busy one is
+// often the last of a certificate, but seldom late enough for its timeout. The move costs nothing, so its
+// cause need not persist.
+func moveSigner(signers uint32, followers []balance.Candidate, random balance.Random) uint32 {
+	var spares []balance.Candidate
+	for _, follower := range followers {
+		if signers&(1<<follower.ID) == 0 {
+			spares = append(spares, balance.Candidate{Report: follower.Report, ID: follower.ID})
+		}
+	}
+	for _, follower := range followers {
+		if signers&(1<<follower.ID) == 0 {
+			continue
+		}
+		if index, cause := balance.ChooseTarget(&follower.Report, spares, random); cause != balance.CauseNone {
+			return signers ^ (1<<follower.ID | 1<<index)
+		}
+	}
+	return signers
+}
+
+// listCurrentFollowers returns the responsive followers that have the log up to minIndex. It returns none if an
+// election would need this leader's vote, or if a successor might wait for the witnesses.
+func (b *Balancer) listCurrentFollowers(minIndex uint64) (followers []*group.Member) {
+	responsiveCount := 0
+	b.parts.Node.VisitProgress(func(peer *group.Member, progress consensus.Progress) {
+		if peer != b.group.Self && b.parts.Node.GetFollower(peer).SilentTickCount <= consensus.ShortSilentTickCount {
+			responsiveCount++
+			if progress.IsReplicating && progress.Match >= minIndex {
+				followers = append(followers, peer)
+			}
+		}
+	})
+	if responsiveCount < b.group.Majority || b.parts.Proof.RequiresBarriers() {
+		return nil
+	}
+	return followers
+}

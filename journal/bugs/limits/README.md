@@ -1,0 +1,16 @@
+# Bugs: rate limits and shares
+
+The open ones are in [known issues](../../../docs/known-issues.md). The second column has one Go test that the report names.
+
+| Report | Test |
+|---|---|
+| [One batch passes a link's rate limit as a whole](batch-exceeds-link-rate-limit.md) | `TestKnownIssueOneBatchExceedsTheRateLimitOfItsLink` |
+| [A source did not know what its destination had dropped](early-quota-overflow-never-recovers.md) | `TestOrderedLoadRecoversFromAnOverflowOfTheEarlyQuota` |
+| [A fan-out exceeded the rate limit by its size](fan-out-bypasses-rate-limit.md) | `TestFanOutIsChargedToTheRateLimitInFull` |
+| [Enough heavy clients got a light one refused](heavy-clients-refuse-a-light-one.md) | `TestEveryClientKeepsItsMinimumShare` |
+| [One client could fill an inbox or a hub's outbox for all others](k4-inbox-and-transit-have-no-client-share.md) | `TestSenderAtItsShareOfTheInboxLeavesRoom` |
+| [A source does not refuse sends while a ledger ahead of it is overloaded](k7-overload-not-refused.md) |  |
+| [A link's rate limit failed concurrent calls of `Client.Send`](link-rate-limit-fails-concurrent-sends.md) | `TestLinkRefusesNoUnorderedSendOfASharedTransaction` |
+| [A send over a rate-limited link failed a client's unrelated writes](link-rate-limit-fails-unrelated-writes.md) | `TestLinkRateLimitFailsNoSingleWrite` |
+| [`go test ./...` failed on 2 cores](overload-test-on-two-cores.md) | `TestClientsAtTheirLimitsDoNotDisturbALedger` |
+| [One client filled a hub's outbox through several neighbours](transit-share-multiplies-with-neighbours.md) | `TestMemberOfManyOwnersLeavesRoomForAnother` |

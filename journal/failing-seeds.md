@@ -1,19 +1,0 @@
-# Simulator seeds that fail
-
-**Found by** the simulator. Of seeds 1 to 3,000 at commit eeb48b6, only 642 fails, with `false_stop`. A batch that stolen keys forged stops an intact ledger after its restart,
-although the keys are revoked. No check was relaxed for it. It was [fixed later](lost-batch-after-service.md#only-the-validators-stop-a-ledger-after-its-restart), when it failed seed 90.
-
-## Earlier failures
-
-At commit 50b57db seven of those seeds failed, and 16 more of 3,001 to 8,000. Later changes have shifted their schedules.
-
-| Seeds | Cause | Resolution |
-|---|---|---|
-| 36, 1664, 2296, 6720 | The checker judged by a block's time whether the ledger had served it. A restore rightly dropped blocks that no serving leader had committed | It records what the ledger has served. These four passed with only that change |
-| 1664 | The checker dereferenced nil for the settlement of a message whose save it had not recorded | That fails a check now |
-| 2360 | The only evidence of a rollback had revoked keys | That evidence counts |
-| 4158 | A follower set an intact disk aside, and never recovered | Both are fixed |
-| 1494, 2210, 2802 and 12 others | A restarted ledger waited because of a forged claim or batch | The wait stays (`TestKnownIssueForgedClaimMakesARestartWait`). The simulated operator follows the printed remedy |
-| 7025, 7722 | Rebooted ledgers waited for a witness whose time was behind | The simulated operator follows the printed remedy |
-
-[changed-tests-rules-3.md](changed-tests-rules-3.md) has the review of these changes, and the exemptions that they amount to.

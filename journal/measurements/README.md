@@ -1,0 +1,25 @@
+# Measurements
+
+Runs and profiles, the failed ones included. Each names its commit.
+
+- [A replica's CPU outside signatures](replica-cpu.md)
+- [CPU and overhead at 30,000 messages/s](cpu.md)
+- [CPU per message in Prepare and Apply](hot-path.md)
+- [Failover and overload at full size](failover-at-full-size.md)
+- [Faults on small machines](faults-on-small-machines.md)
+- [Figures of 2c549c8, ea271bc and 635ed7f on one machine](performance-of-earlier-releases.md)
+- [One-core machines](one-core-machines.md)
+- [Other systems' failures as tests](prior-art-scenarios.md)
+- [Packets on small machines](packets.md)
+- [Results of the scenarios on earlier builds](scenario-results.md)
+- [Results on many machines](multi-machine-results.md)
+- [Runs before the redesign](earlier-results.md)
+- [The CPU roofline, and the price of shorter ticks](cpu-roofline.md)
+- [The cost after the redesign](cost-results.md)
+- [The cost at a low rate](low-rate-cost.md)
+- [The host-specific measures, measured again](host-measures.md)
+- [The peak after slices 4 to 6](peak-after-the-port.md)
+- [The replicas' CPU outside Apply](replica-cpu-outside-apply.md)
+- [What the evidence costs](evidence-cost.md)
+- [What the fixes for wrong answers cost](cost-of-correctness.md)
+- [Where the time goes](where-the-time-goes.md)

@@ -1,2 +1,0 @@
-// Package diagnosis tests what health, audit and bench report about real processes.
-package diagnosis

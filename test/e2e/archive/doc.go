@@ -1,0 +1,4 @@
+//go:build long
+
+// Package archive tests the archive commands.
+package archive

@@ -1,0 +1,4 @@
+//go:build long
+
+// Package bench tests the bench command.
+package bench

@@ -1,0 +1,2 @@
+// Package commands tests the flags and the output of the message commands.
+package commands

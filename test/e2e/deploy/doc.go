@@ -1,0 +1,4 @@
+//go:build long
+
+// Package deploy tests up, down, restart and bundles.
+package deploy

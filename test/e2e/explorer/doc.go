@@ -1,0 +1,4 @@
+//go:build long
+
+// Package explorer tests the explorer in a browser and behind a reverse proxy.
+package explorer

@@ -1,0 +1,9 @@
+package faults_test
+
+import (
+	"testing"
+
+	"github.com/fallowmere/hopgate/internal/testnet"
+)
+
+func TestMain(m *testing.M) { testnet.Main(m) }

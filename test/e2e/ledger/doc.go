@@ -1,0 +1,4 @@
+//go:build long
+
+// Package ledger tests the replicas of a ledger: their data directories, agents, certificates and clocks.
+package ledger

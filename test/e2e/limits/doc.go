@@ -1,0 +1,4 @@
+//go:build long
+
+// Package limits tests that refused, large or concurrent requests neither stall a replica nor exhaust its memory.
+package limits

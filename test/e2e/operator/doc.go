@@ -1,0 +1,4 @@
+//go:build long
+
+// Package operator tests the operator's commands: bundles, backups, replacements and their interruptions.
+package operator

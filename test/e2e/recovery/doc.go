@@ -1,0 +1,4 @@
+//go:build long
+
+// Package recovery tests ledgers that start from old disks, from backups or with wrong clocks.
+package recovery

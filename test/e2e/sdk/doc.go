@@ -1,0 +1,2 @@
+// Package sdk tests the failover of the Go SDK, its reads and its discovery of replicas.
+package sdk

@@ -1,0 +1,11 @@
+//go:build long
+
+package status_test
+
+import (
+	"testing"
+
+	"github.com/fallowmere/hopgate/internal/testnet"
+)
+
+func TestMain(m *testing.M) { testnet.Main(m) }

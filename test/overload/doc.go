@@ -1,4 +1,0 @@
-// Package overload is a seeded fuzzer of real replicas. Some clients send validly signed transactions and
-// API requests at the documented limits. No replica may exceed 1 GiB or start an election, and another
-// client is never refused. docs/testing.md says how to run it for longer.
-package overload
