@@ -12,7 +12,7 @@ import (
 const Version = 1
 
 // RulesVersion is the newest version of the state machine's rules that this binary implements.
-const RulesVersion = 4
+const RulesVersion = 5
 
 // MinRulesVersion is the version that applies to every new block without a revision that activates it.
 const MinRulesVersion = 2
@@ -82,6 +82,9 @@ func (l *Ledger) HasRulesV3() bool { return l.RulesVersion >= 3 }
 
 // HasRulesV4 reports whether rules version 4 or a later one is active on the ledger.
 func (l *Ledger) HasRulesV4() bool { return l.RulesVersion >= 4 }
+
+// HasRulesV5 reports whether rules version 5 or a later one is active.
+func (l *Ledger) HasRulesV5() bool { return l.RulesVersion >= 5 }
 
 // Limits are a ledger's quotas in replicated logical bytes. A zero field has its default.
 type Limits struct {

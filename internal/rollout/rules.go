@@ -17,6 +17,9 @@ import (
 // fenceRulesVersion is the first rules version whose binaries can decode a fence and a move of the sequencer.
 const fenceRulesVersion = 4
 
+// restoreRulesVersion is the first rules version whose transactions sign the ledger's incarnation.
+const restoreRulesVersion = 4
+
 // ActivateRules switches every ledger to the rules version, once every replica and running agent implements it.
 func (o *Operator) ActivateRules(ctx context.Context, version uint32) error {
 	for _, ledger := range o.current.Records().Ledgers {
@@ -36,14 +39,14 @@ func (o *Operator) ActivateRules(ctx context.Context, version uint32) error {
 	return o.Revise(ctx, fmt.Sprint("activate rules version ", version), changes)
 }
 
-// ActivateRulesForRestore switches every ledger to the newest rules, because a restore under earlier ones can run a
+// ActivateRulesForRestore switches every ledger to restoreRulesVersion, because a restore under earlier rules can run a
 // transaction twice. It only warns unless every replica of the ledgers that are not restored confirms those rules.
 func (o *Operator) ActivateRulesForRestore(ctx context.Context) error {
-	changes := listRulesChanges(o.current, registry.RulesVersion)
+	changes := listRulesChanges(o.current, restoreRulesVersion)
 	if len(changes.Ledgers) == 0 {
 		return nil
 	}
-	description := fmt.Sprint("activate rules version ", registry.RulesVersion)
+	description := fmt.Sprint("activate rules version ", restoreRulesVersion)
 	var err error
 	switch {
 	case o.isOffline:
@@ -52,14 +55,14 @@ func (o *Operator) ActivateRulesForRestore(ctx context.Context) error {
 		o.move.Ledger = o.move.Term.GetCoordinator()
 		description += ", and move the sequencer to " + o.current.GetLedgerName(o.move.Ledger)
 	default:
-		err = o.checkRulesSupport(ctx, registry.RulesVersion, o.RestoredLedgers)
+		err = o.checkRulesSupport(ctx, restoreRulesVersion, o.RestoredLedgers)
 	}
 	if err != nil {
 		o.Logf("Warning: the restore runs under the earlier rules, which can run a transaction twice, because rules "+
-			"version %d is not confirmed: %v", registry.RulesVersion, err)
+			"version %d is not confirmed: %v", restoreRulesVersion, err)
 		return ctx.Err()
 	}
-	o.Logf("Activating rules version %d first. Start the restored replicas with this release.", registry.RulesVersion)
+	o.Logf("Activating rules version %d first. Start the restored replicas with this release.", restoreRulesVersion)
 	return o.Revise(ctx, description, changes)
 }
 

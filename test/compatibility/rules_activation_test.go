@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/fallowmere/hopgate/internal/testnet"
-	"github.com/fallowmere/hopgate/registry"
 )
 
 func TestRulesAreNotActivatedBesideAProcessOfRulesV3(t *testing.T) {
@@ -67,8 +66,8 @@ func TestRestoreFromABackupOfRulesV3ActivatesTheNewestRules(t *testing.T) {
 			network.MustRun("status", restored+"/"+other+"/inbox/10000000000001", "--wait")
 			network.MustRun("client", "add", "shop")
 			network.MustRun("registry", "status")
-			if version := network.LoadRegistry().GetLedgerByName(restored).RulesVersion; version != registry.RulesVersion {
-				t.Errorf("%s has rules version %d, expected %d", restored, version, registry.RulesVersion)
+			if version := network.LoadRegistry().GetLedgerByName(restored).RulesVersion; version != 4 {
+				t.Errorf("%s has rules version %d, expected 4", restored, version)
 			}
 		})
 	}

@@ -21,3 +21,6 @@ func (c *Context) HasRulesV3() bool { return c.Ledger.HasRulesV3() }
 
 // HasRulesV4 is HasRulesV3 for rules version 4.
 func (c *Context) HasRulesV4() bool { return c.Ledger.HasRulesV4() }
+
+// HasRulesV5 is HasRulesV3 for rules version 5.
+func (c *Context) HasRulesV5() bool { return c.Ledger.HasRulesV5() }
