@@ -36,10 +36,11 @@ func TestBlocksOfRulesV3KeepTheirEffect(t *testing.T) {
 	replayArchive(t, "testdata/blocks/rules-3.zip", 3)
 }
 
-// TestBlocksOfRulesV4KeepTheirEffect does the same for the archive that record-blocks.sh writes. Its applications
-// also defer messages and callbacks.
+// TestBlocksOfRulesV4KeepTheirEffect does the same for commits 61f182dd and 54749450. Their applications also defer
+// messages and callbacks.
 func TestBlocksOfRulesV4KeepTheirEffect(t *testing.T) {
 	replayArchive(t, "testdata/blocks/rules-4.zip", 4)
+	replayArchive(t, "testdata/blocks/rules-4-54749450.zip", 4)
 }
 
 func replayArchive(t *testing.T, path string, rulesVersion int) {

@@ -34,9 +34,8 @@ func TestUpgradeFromEa271bcNeedsAStop(t *testing.T) {
 	run.finishUpgrade(proofs, archive)
 }
 
-// TestUpgradeWithoutAStop follows the changelog's steps on a network of the previous release.
+// TestUpgradeWithoutAStop follows the changelog's steps on networks of the two previous releases.
 func TestUpgradeWithoutAStop(t *testing.T) {
-	previous := getReleaseBinary(t, "635ed7f")
 	t.Parallel()
 	for name, replaceBinaries := range map[string]func(run *upgradeRun){
 		"rolling": func(run *upgradeRun) {
@@ -50,12 +49,15 @@ func TestUpgradeWithoutAStop(t *testing.T) {
 			run.MustRun("up")
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			run, proofs, archive := startEarlierRelease(t, previous, nil)
-			replaceBinaries(run)
-			run.finishUpgrade(proofs, archive)
-		})
+		for _, release := range []string{"635ed7f", "54749450"} {
+			t.Run(release+" "+name, func(t *testing.T) {
+				previous := getReleaseBinary(t, release)
+				t.Parallel()
+				run, proofs, archive := startEarlierRelease(t, previous, nil)
+				replaceBinaries(run)
+				run.finishUpgrade(proofs, archive)
+			})
+		}
 	}
 }
 
