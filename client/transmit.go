@@ -60,6 +60,9 @@ func (p *Producer) selectTransmission(s *session) (*transaction, uint64, time.Du
 		p.pacedUntil.Store(w.pace.resumeAt.Add(paceTimeout).UnixNano())
 	}
 	p.requeueRefused(now)
+	if len(p.throttle.refused) > 0 {
+		p.requeueRateLimited()
+	}
 	p.failQueuedOperations()
 	if delay := w.resumeAt.Sub(now); delay > 0 {
 		return nil, 0, delay
