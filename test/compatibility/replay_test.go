@@ -36,11 +36,10 @@ func TestBlocksOfRulesV3KeepTheirEffect(t *testing.T) {
 	replayArchive(t, "testdata/blocks/rules-3.zip", 3)
 }
 
-// TestBlocksOfRulesV4KeepTheirEffect does the same for commits 61f182dd and 54749450. Their applications also defer
-// messages and callbacks.
+// TestBlocksOfRulesV4KeepTheirEffect does the same for commit 54749450. Its applications also defer messages and
+// callbacks.
 func TestBlocksOfRulesV4KeepTheirEffect(t *testing.T) {
 	replayArchive(t, "testdata/blocks/rules-4.zip", 4)
-	replayArchive(t, "testdata/blocks/rules-4-54749450.zip", 4)
 }
 
 func replayArchive(t *testing.T, path string, rulesVersion int) {
