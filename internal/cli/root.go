@@ -35,7 +35,6 @@ const (
 func newCommands(c *command.Context) []*cobra.Command {
 	return slices.Concat(
 		networkcmd.NewCommands(c),
-		[]*cobra.Command{networkcmd.NewTopologyCommand(c, registrycmd.NewTopologyCommands(c)...)},
 		messagecmd.NewCommands(c),
 		proofcmd.NewCommands(c),
 		explorercmd.NewCommands(c),

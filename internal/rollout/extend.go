@@ -16,12 +16,26 @@ import (
 // Extend installs new ledgers and pending links, starts the processes that they add, and then
 // activates the links.
 func (o *Operator) Extend(ctx context.Context, ledgers []topology.Ledger, links []topology.Link, activation Activation) error {
-	extension, description, err := o.prepareExtension(ctx, ledgers, links)
+	extension, err := o.buildExtension(ctx, ledgers, links)
 	if err != nil {
 		return err
 	}
 	added := &extension.Records
-	if err := o.saveRevision(ctx, description, *added, func() error {
+	if err := o.checkExtension(added); err != nil {
+		return err
+	}
+	var names []string
+	for index := range added.Ledgers {
+		if o.current.GetLedger(added.Ledgers[index].ID) != nil {
+			continue // The ledger only gets a further relayer.
+		}
+		added.Ledgers[index].RulesVersion = o.current.Records().Ledgers[0].RulesVersion
+		names = append(names, "ledger "+added.Ledgers[index].Name)
+	}
+	for index, link := range added.Links {
+		names = append(names, fmt.Sprintf("link %d (%s, %s)", link.ID, strings.Join(links[index].Between, "-"), link.Protocol))
+	}
+	if err := o.saveRevision(ctx, "add "+strings.Join(names, ", "), *added, func() error {
 		return deploy.SaveExtension(o.Directory, o.current, extension)
 	}); err != nil {
 		return err
@@ -35,42 +49,13 @@ func (o *Operator) Extend(ctx context.Context, ledgers []topology.Ledger, links 
 		}
 		return nil
 	}
-	return o.openLinks(ctx, added.Links, activation)
-}
-
-// prepareExtension builds and checks an extension, and returns it with its revision's description.
-func (o *Operator) prepareExtension(ctx context.Context, ledgers []topology.Ledger, links []topology.Link) (*topology.Extension, string, error) {
-	extension, err := o.buildExtension(ctx, ledgers, links)
-	if err != nil {
-		return nil, "", err
-	}
-	added := &extension.Records
-	if err := o.checkExtension(added); err != nil {
-		return nil, "", err
-	}
-	var names []string
-	for index := range added.Ledgers {
-		if o.current.GetLedger(added.Ledgers[index].ID) != nil {
-			continue // The ledger only gets a further relayer.
-		}
-		added.Ledgers[index].RulesVersion = o.current.Records().Ledgers[0].RulesVersion
-		names = append(names, "ledger "+added.Ledgers[index].Name)
-	}
-	for index, link := range added.Links {
-		names = append(names, fmt.Sprintf("link %d (%s, %s)", link.ID, strings.Join(links[index].Between, "-"), link.Protocol))
-	}
-	return extension, "add " + strings.Join(names, ", "), nil
-}
-
-// openLinks starts the added local processes, and activates the pending links unless they need a remote process that has not started.
-func (o *Operator) openLinks(ctx context.Context, links []registry.Link, activation Activation) error {
 	if err := o.startAddedProcesses(ctx); err != nil || activation.Deferred {
 		return err
 	}
-	if o.reportNewKeys(o.listUnstartedProcesses(ctx, links)) {
+	if o.reportNewKeys(o.listUnstartedProcesses(ctx, added.Links)) {
 		return nil
 	}
-	return o.activate(ctx, links, nil, activation)
+	return o.activate(ctx, added.Links, nil, activation)
 }
 
 // listUnstartedProcesses returns the remote processes that links need, that an earlier change added, and that

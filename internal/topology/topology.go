@@ -14,11 +14,11 @@ type Topology struct {
 	Ledgers []Ledger `yaml:"ledgers" json:"ledgers"`
 	Links   []Link   `yaml:"links" json:"links"`
 	// Signers overrides the protocols' default group of each role on every link.
-	Signers map[string]Signers `yaml:"signers,omitempty" json:"signers,omitempty"`
+	Signers map[string]Signers `yaml:"signers" json:"signers,omitempty"`
 	// Applications sets policies. Every application of the binary is deployed, listed or not.
-	Applications []Application `yaml:"applications,omitempty" json:"applications,omitempty"`
+	Applications []Application `yaml:"applications" json:"applications,omitempty"`
 	// Clients are created in addition to AdministratorClient.
-	Clients []Client `yaml:"clients,omitempty" json:"clients,omitempty"`
+	Clients []Client `yaml:"clients" json:"clients,omitempty"`
 
 	signersLine int
 }
@@ -29,24 +29,24 @@ type Ledger struct {
 	// Replicas is the number of replica processes.
 	Replicas        int         `yaml:"replicas" json:"replicas"`
 	FinalityDelay   ir.Duration `yaml:"finality_delay_ms" json:"finality_delay_ms"`
-	BlockInterval   ir.Duration `yaml:"block_interval_ms,omitempty" json:"block_interval_ms,omitempty"`
-	NoTransit       bool        `yaml:"no_transit,omitempty" json:"no_transit,omitempty"`
-	SpreadTolerance ir.Duration `yaml:"spread_tolerance_ms,omitempty" json:"spread_tolerance_ms,omitempty"`
-	RateLimit       uint32      `yaml:"rate_limit,omitempty" json:"rate_limit,omitempty"`
-	Limits          Limits      `yaml:"limits,omitempty" json:"limits,omitzero"`
+	BlockInterval   ir.Duration `yaml:"block_interval_ms" json:"block_interval_ms,omitempty"`
+	NoTransit       bool        `yaml:"no_transit" json:"no_transit,omitempty"`
+	SpreadTolerance ir.Duration `yaml:"spread_tolerance_ms" json:"spread_tolerance_ms,omitempty"`
+	RateLimit       uint32      `yaml:"rate_limit" json:"rate_limit,omitempty"`
+	Limits          Limits      `yaml:"limits" json:"limits,omitzero"`
 
 	line int
 }
 
 // Limits has the fields of registry.Limits.
 type Limits struct {
-	PayloadBytes  uint64 `yaml:"payload_bytes,omitempty" json:"payload_bytes,omitempty"`
-	BacklogBytes  uint64 `yaml:"backlog_bytes,omitempty" json:"backlog_bytes,omitempty"`
-	OutboxBytes   uint64 `yaml:"outbox_bytes,omitempty" json:"outbox_bytes,omitempty"`
-	EarlyBytes    uint64 `yaml:"early_bytes,omitempty" json:"early_bytes,omitempty"`
-	DeferredBytes uint64 `yaml:"deferred_bytes,omitempty" json:"deferred_bytes,omitempty"`
-	HistoryBytes  uint64 `yaml:"history_bytes,omitempty" json:"history_bytes,omitempty"`
-	EventBytes    uint64 `yaml:"event_bytes,omitempty" json:"event_bytes,omitempty"`
+	PayloadBytes  uint64 `yaml:"payload_bytes" json:"payload_bytes,omitempty"`
+	BacklogBytes  uint64 `yaml:"backlog_bytes" json:"backlog_bytes,omitempty"`
+	OutboxBytes   uint64 `yaml:"outbox_bytes" json:"outbox_bytes,omitempty"`
+	EarlyBytes    uint64 `yaml:"early_bytes" json:"early_bytes,omitempty"`
+	DeferredBytes uint64 `yaml:"deferred_bytes" json:"deferred_bytes,omitempty"`
+	HistoryBytes  uint64 `yaml:"history_bytes" json:"history_bytes,omitempty"`
+	EventBytes    uint64 `yaml:"event_bytes" json:"event_bytes,omitempty"`
 }
 
 // Link describes a bidirectional link.
@@ -55,10 +55,10 @@ type Link struct {
 	Between  []string `yaml:"between" json:"between"`
 	Protocol string   `yaml:"protocol" json:"protocol"`
 	// ChallengeWindow is 0 for the protocol's default.
-	ChallengeWindow ir.Duration `yaml:"challenge_window_ms,omitempty" json:"challenge_window_ms,omitempty"`
-	RateLimit       uint32      `yaml:"rate_limit,omitempty" json:"rate_limit,omitempty"`
+	ChallengeWindow ir.Duration `yaml:"challenge_window_ms" json:"challenge_window_ms,omitempty"`
+	RateLimit       uint32      `yaml:"rate_limit" json:"rate_limit,omitempty"`
 	// Signers overrides Topology.Signers, by role.
-	Signers map[string]Signers `yaml:"signers,omitempty" json:"signers,omitempty"`
+	Signers map[string]Signers `yaml:"signers" json:"signers,omitempty"`
 
 	line int
 }
@@ -72,27 +72,27 @@ type Signers struct {
 // Application is registry.Application with ledger names.
 type Application struct {
 	Name           string   `yaml:"name" json:"name"`
-	Policy         Policy   `yaml:"policy,omitempty" json:"policy,omitzero"`
-	AllowedSources []string `yaml:"allowed_sources,omitempty" json:"allowed_sources,omitempty"`
-	AllowedSenders []string `yaml:"allowed_senders,omitempty" json:"allowed_senders,omitempty"`
+	Policy         Policy   `yaml:"policy" json:"policy,omitzero"`
+	AllowedSources []string `yaml:"allowed_sources" json:"allowed_sources,omitempty"`
+	AllowedSenders []string `yaml:"allowed_senders" json:"allowed_senders,omitempty"`
 
 	line int
 }
 
 // Policy is ir.Policy with ledger names.
 type Policy struct {
-	Protocols       []string `yaml:"protocols,omitempty" json:"protocols,omitempty"`
-	MinThreshold    uint8    `yaml:"min_threshold,omitempty" json:"min_threshold,omitempty"`
-	MaxHops         uint8    `yaml:"max_hops,omitempty" json:"max_hops,omitempty"`
-	ExcludedLedgers []string `yaml:"excluded_ledgers,omitempty" json:"excluded_ledgers,omitempty"`
+	Protocols       []string `yaml:"protocols" json:"protocols,omitempty"`
+	MinThreshold    uint8    `yaml:"min_threshold" json:"min_threshold,omitempty"`
+	MaxHops         uint8    `yaml:"max_hops" json:"max_hops,omitempty"`
+	ExcludedLedgers []string `yaml:"excluded_ledgers" json:"excluded_ledgers,omitempty"`
 }
 
 // Client describes a client.
 type Client struct {
 	Name          string `yaml:"name" json:"name"`
-	Administrator bool   `yaml:"administrator,omitempty" json:"administrator,omitempty"`
+	Administrator bool   `yaml:"administrator" json:"administrator,omitempty"`
 	// Role is the name of a registry.ClientRole. The default is writer, or administrator with Administrator.
-	Role string `yaml:"role,omitempty" json:"role,omitempty"`
+	Role string `yaml:"role" json:"role,omitempty"`
 
 	line int
 }

@@ -22,3 +22,5 @@ answer. Delaying the activation instead would not have covered `registry resume`
 (2.1 cores needed), and none of 32 × 2, 64 × 1 or 8 × 8. Memory is not in the hosts file, and is not assessed.
 
 **Times**, one run each on a busy machine: six revisions with a new ledger on the demo network took 6.7 s, and the export of 600 ledgers 0.4 s.
+
+**Removed.** `topology export` and `topology apply` were never released, and no bug needs them, so the bug round took them out. Commit 26418dbd has their code. The assessment of hosts stays in `init`.

@@ -17,7 +17,7 @@ import (
 func NewCommands(c *command.Context) []*cobra.Command {
 	return []*cobra.Command{
 		newInitCommand(c), newUpCommand(c), newDownCommand(c), newListCommand(c), newRestartCommand(c),
-		newBundleCommand(c), newRunCommand(c), newVersionCommand(c),
+		newBundleCommand(c), newTopologyCommand(c), newRunCommand(c), newVersionCommand(c),
 	}
 }
 

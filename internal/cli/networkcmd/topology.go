@@ -16,8 +16,7 @@ import (
 	"github.com/fallowmere/hopgate/protocol/standard"
 )
 
-// NewTopologyCommand returns the group topology, with subcommands besides its own.
-func NewTopologyCommand(c *command.Context, subcommands ...*cobra.Command) *cobra.Command {
+func newTopologyCommand(c *command.Context) *cobra.Command {
 	generate := &cobra.Command{Use: "generate", Short: "Print a random topology; the same flags give the same one", Args: cobra.NoArgs}
 	var options topology.GenerateOptions
 	flags := generate.Flags()
@@ -46,8 +45,7 @@ func NewTopologyCommand(c *command.Context, subcommands ...*cobra.Command) *cobr
 		}
 		return encoder.Encode(description)
 	}
-	group := &cobra.Command{Use: "topology", Short: "Export, apply and generate topologies"}
-	group.AddCommand(subcommands...)
+	group := &cobra.Command{Use: "topology", Short: "Generate topologies and flows"}
 	group.AddCommand(generate, &cobra.Command{
 		Use:   "flows",
 		Short: "Print the flows of the fallowmere preset as CSV",

@@ -47,7 +47,7 @@ type linkRow struct {
 
 func listLinks(current *registry.Registry) (rows []linkRow, err error) {
 	for _, link := range current.Records().Links {
-		row := linkRow{Link: link, Between: [2]string(topology.GetLedgerNames(current, link.Between[:])), State: "active"}
+		row := linkRow{Link: link, Between: [2]string(getLedgerNames(current, link.Between[:])), State: "active"}
 		switch {
 		case link.Removed:
 			row.State = "removed"
@@ -59,6 +59,14 @@ func listLinks(current *registry.Registry) (rows []linkRow, err error) {
 		rows = append(rows, row)
 	}
 	return rows, nil
+}
+
+func getLedgerNames(current *registry.Registry, ids []ir.LedgerID) []string {
+	names := make([]string, len(ids))
+	for index, id := range ids {
+		names[index] = current.GetLedgerName(id)
+	}
+	return names
 }
 
 // resolveLink returns the link, not removed, that selector names: its ID, or the names of its two

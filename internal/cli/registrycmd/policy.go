@@ -28,12 +28,22 @@ func newPolicyCommand(c *command.Context) *cobra.Command {
 	)
 }
 
+func describeApplication(current *registry.Registry, record *registry.Application) topology.Application {
+	return topology.Application{
+		Name: record.Name, AllowedSources: getLedgerNames(current, record.AllowedSources), AllowedSenders: record.AllowedSenders,
+		Policy: topology.Policy{
+			Protocols: record.Policy.Protocols, MinThreshold: record.Policy.MinThreshold, MaxHops: record.Policy.MaxHops,
+			ExcludedLedgers: getLedgerNames(current, record.Policy.ExcludedLedgers),
+		},
+	}
+}
+
 // listPolicies leaves out, and reports, the allowed senders of an application whose messages have no sender.
 func listPolicies(c *command.Context, current *registry.Registry) (rows []topology.Application) {
 	var options topology.Options
 	options.SetApplications(c.Applications)
 	for _, record := range current.Records().Applications {
-		row := topology.ExportApplication(current, &record)
+		row := describeApplication(current, &record)
 		if len(row.AllowedSenders) > 0 && slices.Contains(options.HandlerOnlyApplications, row.Name) {
 			c.Logf("The allowed senders of %[1]s (%[2]s) restrict nobody, because only its handlers send its messages. "+
 				"Remove them with `hopgate policy set %[1]s --allowed-senders=`.",
@@ -62,7 +72,7 @@ func newPolicySetCommand(c *command.Context) (set *cobra.Command) {
 			options.SetApplications(c.Applications)
 			before := current.GetApplication(application.Name)
 			if before != nil {
-				application = topology.ExportApplication(current, before)
+				application = describeApplication(current, before)
 				options.Applications = []string{before.Name}
 				options.ApplicationVersions[before.Name] = before.Version
 			}
