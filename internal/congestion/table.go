@@ -172,7 +172,6 @@ func (t *Table) Check(client string, loads []Load, totalCost float64, now ir.Tim
 			continue
 		}
 		if !l.isFixed && limitedCost < minLimitedFraction*totalCost && l.hint.Delay <= maxToleratedDelay {
-			delete(l.debts.byClient, client)
 			continue
 		}
 		wait, rate := l.debts.getWait(client, l.rate, now)

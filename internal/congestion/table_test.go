@@ -264,3 +264,16 @@ func TestLateCommitIsNotNamedAsALateApply(t *testing.T) {
 		}
 	}
 }
+
+func TestExemptTransactionKeepsItsClientsDebt(t *testing.T) {
+	queue, table := Queue{Kind: KindCommit, Ledger: 1}, &Table{}
+	table.openLimiter(queue, modelStart).rate = 100
+	large := []Load{{Queue: queue, Cost: 1000}}
+	table.Charge("client", large, modelStart)
+	if refusal := table.Check("client", []Load{{Queue: queue, Cost: 1}}, 20, modelStart); refusal != nil {
+		t.Fatalf("a transaction with 5%% of its cost on the queue gets %+v, expected no refusal", refusal)
+	}
+	if table.Check("client", large, 1000, modelStart) == nil {
+		t.Error("a client that is 10 s ahead of the limit is admitted after an exempt transaction, expected a refusal")
+	}
+}
