@@ -17,18 +17,17 @@ import (
 const (
 	MaxTailCount = 64
 	MaxTailBytes = 8 << 20
-	// Raft reads an entry again when it commits. From the disk, that would block the actor for a whole append, which takes
-	// seconds on a saturated disk. This bound is above what a leader leaves uncommitted.
+	// Raft reads an entry again when it commits. From a saturated disk, that would block the actor.
+	// This bound is above what a leader leaves uncommitted.
 	maxUndeliveredTailBytes = 48 << 20
 	// A follower needs applied entries only if it becomes the leader, so it keeps them only in a tail of this size.
 	MaxFollowerTailBytes = 1 << 20
 )
 
-// Log is the raft.Storage over a storage.Log. It keeps the newest entries in memory, so that
-// the actor does not wait for an offloaded append unless it needs old entries. Its view includes
-// the entries that are accepted but not written yet.
+// Log is the raft.Storage over a storage.Log. It keeps the newest entries in memory, and its view
+// includes the entries that are accepted but not written yet.
 type Log struct {
-	// mutex guards disk.
+	// mutex orders the writes of disk. It is held through a sync, so no reader takes it.
 	mutex sync.Mutex
 	disk  storage.Log
 
@@ -110,8 +109,6 @@ func (l *Log) Write(state storage.HardState, entries []storage.Entry) error {
 // after neededIndex as far as they fit into maxBytes. It reports whether the disk has entries up to
 // baseIndex, which it may also have retained at an earlier compaction.
 func (l *Log) AdvanceBase(appliedIndex, neededIndex, slackBytes, maxBytes uint64) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
 	droppedCount := sort.Search(int(appliedIndex-l.baseIndex), func(offset int) bool {
 		index := l.baseIndex + uint64(offset) + 1
 		size := l.disk.GetSize(index)
@@ -137,8 +134,6 @@ func (l *Log) GetTerm(index uint64) uint64 {
 	case index == l.beforeTail.Index:
 		return l.beforeTail.Term
 	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
 	return l.disk.GetTerm(index)
 }
 
@@ -177,8 +172,6 @@ func (l *Log) Entries(low, high, maxBytes uint64) ([]*pb.Entry, error) {
 		}
 		return slices.Clone(entries), nil
 	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
 	stored, err := l.disk.Read(low, min(high, l.beforeTail.Index+1), maxBytes)
 	eventloop.CheckError(err)
 	entries := make([]*pb.Entry, len(stored))

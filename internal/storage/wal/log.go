@@ -25,11 +25,11 @@ const (
 )
 
 // Log is a storage.Log in recycled segments. An Append is one record, so it is atomic.
-// Only ReadPart and GetSize may run concurrently with other methods.
+// GetBase, GetTerm, GetSize, Read and ReadPart may run concurrently with other methods, and wait for no write.
 type Log struct {
-	// indexing is held to change summary or entries, and by ReadPart and GetSize to read them.
+	// indexing is held to change summary or entries, and by the concurrent methods to read them.
 	indexing sync.Mutex
-	// reading is shared during ReadPart. Entries are dropped under its exclusive lock, before their segments.
+	// reading is shared during Read and ReadPart. Entries are dropped under its exclusive lock, before their segments.
 	reading sync.RWMutex
 	cache   frameCache
 
@@ -51,7 +51,11 @@ type Log struct {
 func (l *Log) GetHardState() storage.HardState { return l.summary.hardState }
 
 // GetBase implements storage.Log.
-func (l *Log) GetBase() (index, term uint64) { return l.summary.baseIndex, l.summary.baseTerm }
+func (l *Log) GetBase() (index, term uint64) {
+	l.indexing.Lock()
+	defer l.indexing.Unlock()
+	return l.summary.baseIndex, l.summary.baseTerm
+}
 
 // GetLastIndex implements storage.Log.
 func (l *Log) GetLastIndex() uint64 { return l.summary.lastIndex }
@@ -59,13 +63,20 @@ func (l *Log) getActive() *segment  { return l.segments[len(l.segments)-1] }
 
 // GetTerm implements storage.Log.
 func (l *Log) GetTerm(index uint64) uint64 {
-	switch {
-	case index == l.summary.baseIndex:
+	l.indexing.Lock()
+	defer l.indexing.Unlock()
+	if index == l.summary.baseIndex {
 		return l.summary.baseTerm
-	case index < l.summary.baseIndex || index > l.summary.lastIndex:
-		return 0
 	}
-	return l.entries[index-l.summary.baseIndex-1].term
+	return l.findLocation(index).term
+}
+
+// findLocation returns the location of an entry, or the zero value. The caller holds indexing.
+func (l *Log) findLocation(index uint64) entryLocation {
+	if offset := index - l.summary.baseIndex - 1; offset < uint64(len(l.entries)) {
+		return l.entries[offset]
+	}
+	return entryLocation{}
 }
 
 // GetSize implements storage.Log.
@@ -89,17 +100,14 @@ func (l *Log) getEndBytes() uint64 {
 
 // Read implements storage.Log.
 func (l *Log) Read(low, high, maxBytes uint64) ([]storage.Entry, error) {
-	base := l.summary.baseIndex
-	if err := storage.CheckRead(low, high, base, l.summary.lastIndex); err != nil {
+	l.reading.RLock()
+	defer l.reading.RUnlock()
+	locations, err := l.copyLocations(low, high, maxBytes)
+	if err != nil {
 		return nil, err
 	}
 	var entries []storage.Entry
-	var size uint64
-	for _, location := range l.entries[low-base-1 : high-base-1] {
-		size += uint64(location.length)
-		if size > maxBytes && len(entries) > 0 {
-			break
-		}
+	for _, location := range locations {
 		data, err := location.readData()
 		if err != nil {
 			return nil, err
@@ -109,15 +117,31 @@ func (l *Log) Read(low, high, maxBytes uint64) ([]storage.Entry, error) {
 	return entries, nil
 }
 
+// copyLocations returns the locations of the entries that Read returns.
+func (l *Log) copyLocations(low, high, maxBytes uint64) (locations []entryLocation, _ error) {
+	l.indexing.Lock()
+	defer l.indexing.Unlock()
+	base := l.summary.baseIndex
+	if err := storage.CheckRead(low, high, base, l.summary.lastIndex); err != nil {
+		return nil, err
+	}
+	var size uint64
+	for _, location := range l.entries[low-base-1 : high-base-1] {
+		size += uint64(location.length)
+		if size > maxBytes && len(locations) > 0 {
+			break
+		}
+		locations = append(locations, location)
+	}
+	return locations, nil
+}
+
 // ReadPart fills data from offset in a committed entry. The caller must verify it.
 func (l *Log) ReadPart(index uint64, offset int, data []byte) error {
 	l.reading.RLock()
 	defer l.reading.RUnlock()
-	var location entryLocation
 	l.indexing.Lock()
-	if position := index - l.summary.baseIndex - 1; position < uint64(len(l.entries)) {
-		location = l.entries[position]
-	}
+	location := l.findLocation(index)
 	l.indexing.Unlock()
 	if location.segment == nil || offset+len(data) > int(location.length) {
 		return storage.NewCorruptionError("%s lacks %d bytes at offset %d of entry %d",
@@ -262,7 +286,7 @@ func (l *Log) dropEntries(index uint64) {
 	defer l.reading.Unlock()
 	l.indexing.Lock()
 	defer l.indexing.Unlock()
-	l.summary.baseTerm = l.GetTerm(index)
+	l.summary.baseTerm = l.findLocation(index).term
 	l.entries = l.entries[index-l.summary.baseIndex:]
 	l.summary.baseIndex = index
 }
