@@ -42,6 +42,9 @@ type ConsumeOptions struct {
 	// StopAtEnd returns once the group has committed the entry that was the newest at the start. A failed call of the
 	// ledger is then an error, and is not repeated.
 	StopAtEnd bool
+	// Sync, if set, makes the handler's effects durable. It is called after each page of entries, on the handler's
+	// goroutine, and an entry is committed only after it. Its error ends Consume like one of the handler.
+	Sync func() error
 }
 
 // GroupEntry is an inbox entry that a worker gets.
@@ -165,15 +168,12 @@ func (w *groupWorker) runLease(ctx context.Context) error {
 		return &hopgatev1.FollowInboxRequest{After: w.cursor.Load(), Group: w.group, Lease: w.lease}
 	}
 	err = follow(readContext, w.client, w.ledger, service.FollowInbox, newRequest, func(response *hopgatev1.FollowInboxResponse) error {
-		for _, entry := range response.Entries {
-			if readContext.Err() != nil || time.Now().After(*w.expiresAt.Load()) {
-				return errRejoin
-			}
-			handlerErr = w.handle(GroupEntry{InboxEntry: convertInboxEntry(entry), Partition: int(entry.Partition), Lease: w.lease})
-			if handlerErr != nil {
-				return handlerErr
-			}
-			w.cursor.Store(entry.Cursor)
+		var handledCount int
+		if handledCount, handlerErr = w.handlePage(readContext, response.Entries); handlerErr != nil {
+			return handlerErr
+		}
+		if handledCount < len(response.Entries) {
+			return errRejoin
 		}
 		w.cursor.Store(max(w.cursor.Load(), response.Cursor))
 		return nil
@@ -182,6 +182,28 @@ func (w *groupWorker) runLease(ctx context.Context) error {
 		err = errRejoin
 	}
 	return cmp.Or(handlerErr, err)
+}
+
+// handlePage handles entries until one fails, ctx ends or the lease may have expired, and advances the cursor.
+func (w *groupWorker) handlePage(ctx context.Context, entries []*hopgatev1.InboxEntry) (handledCount int, err error) {
+	for _, entry := range entries {
+		if ctx.Err() != nil || time.Now().After(*w.expiresAt.Load()) {
+			break
+		}
+		if err = w.handle(GroupEntry{InboxEntry: convertInboxEntry(entry), Partition: int(entry.Partition), Lease: w.lease}); err != nil {
+			break
+		}
+		if handledCount++; w.options.Sync == nil {
+			w.cursor.Store(entry.Cursor)
+		}
+	}
+	if handledCount > 0 && w.options.Sync != nil {
+		if syncErr := w.options.Sync(); syncErr != nil {
+			return 0, errors.Join(err, syncErr)
+		}
+		w.cursor.Store(entries[handledCount-1].Cursor)
+	}
+	return handledCount, err
 }
 
 // checkResult returns why the worker must stop reading, or nil.

@@ -1,10 +1,9 @@
 package messagecmd
 
 import (
+	"bytes"
 	"context"
 	"errors"
-	"io"
-	"os"
 	"slices"
 	"time"
 
@@ -30,7 +29,7 @@ type groupFlags struct {
 
 func addGroupFlags(flags *pflag.FlagSet) *groupFlags {
 	g := &groupFlags{}
-	flags.StringVar(&g.name, "group", "", "be a worker of this consumer group: print its next entries, and commit those that are written and, in a pipe, read")
+	flags.StringVar(&g.name, "group", "", "be a worker of this consumer group: print its next entries, and commit those that are on disk or that the reader has read")
 	flags.DurationVar(&g.workerTimeout, "worker-timeout", client.DefaultWorkerTimeout, "with --group: the silence after which other workers take over")
 	flags.BoolVar(&g.shouldPeek, "peek", false, "with --group: print the entries behind its cursor, and commit none")
 	flags.BoolVar(&g.shouldCreate, "create", false, "with --group: create it, starting at the oldest retained entry")
@@ -96,28 +95,27 @@ func deleteGroup(ctx context.Context, c *command.Context, network *client.Client
 	return explainOutputError(c.Print(groupOutput{Group: name, IsDeleted: true}, "deleted group %s", name), "the change is final")
 }
 
-// getPipe returns nil unless output is a pipe.
-func getPipe(output io.Writer) *os.File {
-	if file, ok := output.(*os.File); ok {
-		if info, err := file.Stat(); err == nil && info.Mode()&os.ModeNamedPipe != 0 {
-			return file
-		}
-	}
-	return nil
-}
-
 func (g *groupFlags) consumeEntries(ctx context.Context, c *command.Context, network *client.Client, ledger string, shouldFollow bool) error {
 	if g.workerTimeout == 0 {
 		return command.UsageErrorf("--worker-timeout is 0, expected a positive duration")
 	}
-	options := client.ConsumeOptions{WorkerTimeout: g.workerTimeout, StopAtEnd: !shouldFollow}
 	defer catchBrokenPipe()()
-	pipe := getPipe(c.Stdout)
-	err := network.Consume(ctx, ledger, g.name, options, func(entry client.GroupEntry) error {
-		if err := printEntry(c, entry, entry.InboxEntry); err != nil || pipe == nil {
+	output, err := openCursorOutput(c.Stdout)
+	if err != nil {
+		return err
+	}
+	options := client.ConsumeOptions{WorkerTimeout: g.workerTimeout, StopAtEnd: !shouldFollow}
+	if output.fileType.IsRegular() {
+		options.Sync = output.sync
+	}
+	var line bytes.Buffer
+	printer := &command.Context{Stdout: &line, JSON: c.JSON}
+	err = network.Consume(ctx, ledger, g.name, options, func(entry client.GroupEntry) error {
+		line.Reset()
+		if err := printEntry(printer, entry, entry.InboxEntry); err != nil {
 			return err
 		}
-		return waitForPipeReader(ctx, pipe) // A line in the pipe's buffer is lost if the reader fails.
+		return output.writeLines(ctx, line.Bytes())
 	})
 	if shouldFollow && errors.Is(err, context.Canceled) {
 		return nil

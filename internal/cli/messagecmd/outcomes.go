@@ -1,7 +1,7 @@
 package messagecmd
 
 import (
-	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -34,19 +34,23 @@ func newOutcomesCommand(c *command.Context) *cobra.Command {
 	cursorPath := target.Flags().String("cursor-file", "", "start after the cursor in this `file`, and update it after each printed page")
 	target.MarkFlagsMutuallyExclusive("after", "cursor-file")
 	return runWithClient(c, target, func(ctx context.Context, network *client.Client, _ []string) error {
+		output := &cursorOutput{writer: c.Stdout, fileType: fs.ModeIrregular}
 		if *cursorPath != "" {
 			stored, err := os.ReadFile(*cursorPath)
 			if err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return err
 			}
 			*after = string(jsontree.TrimByteOrderMark(stored))
+			if output, err = openCursorOutput(c.Stdout); err != nil {
+				return err
+			}
 		}
-		readOutcomes, output := network.ListOutcomes, bufio.NewWriterSize(c.Stdout, 64<<10)
+		readOutcomes := network.ListOutcomes
 		if *follow {
 			readOutcomes = network.FollowOutcomes
 		}
 		err := readOutcomes(ctx, *ledger, filter, strings.TrimSpace(*after), func(page client.OutcomePage) error {
-			if err := printOutcomes(output, page.Outcomes, c.JSON); err != nil || *cursorPath == "" {
+			if err := printOutcomes(ctx, output, page.Outcomes, c.JSON); err != nil || *cursorPath == "" {
 				return err
 			}
 			return atomicfile.Write(*cursorPath, []byte(page.Cursor+"\n"), 0o644)
@@ -58,17 +62,21 @@ func newOutcomesCommand(c *command.Context) *cobra.Command {
 	})
 }
 
-// printOutcomes also flushes output, which reports the error of any write.
-func printOutcomes(output *bufio.Writer, outcomes []client.Outcome, isJSON bool) error {
-	encoder := json.NewEncoder(output)
+// printOutcomes returns nil once a cursor may pass outcomes.
+func printOutcomes(ctx context.Context, output *cursorOutput, outcomes []client.Outcome, isJSON bool) error {
+	var lines bytes.Buffer
+	encoder := json.NewEncoder(&lines)
 	for index := range outcomes {
 		outcome := &outcomes[index]
 		if !isJSON {
-			fmt.Fprintf(output, "%s  %s  %s  %s\n", outcome.Cursor, outcome.ID, outcome.Verdict,
+			fmt.Fprintf(&lines, "%s  %s  %s  %s\n", outcome.Cursor, outcome.ID, outcome.Verdict,
 				command.EscapeText(cmp.Or(previewPayload(outcome.Result), "-")))
 		} else if err := encoder.Encode(outcome); err != nil {
 			return err
 		}
 	}
-	return output.Flush()
+	if err := output.writeLines(ctx, lines.Bytes()); err != nil {
+		return err
+	}
+	return output.sync()
 }

@@ -4,8 +4,15 @@ package messagecmd
 
 import (
 	"context"
+	"io/fs"
 	"os"
 )
 
-// waitForPipeReader returns at once: only Linux reports the unread bytes at a pipe's write end.
-func waitForPipeReader(context.Context, *os.File) error { return nil }
+// writeToReader only writes: only Linux reports the unread bytes at the write end of a pipe.
+func writeToReader(_ context.Context, stream *os.File, _ fs.FileMode, data []byte) error {
+	_, err := stream.Write(data)
+	return err
+}
+
+// endPartialLine does nothing: only Linux can read a file by a descriptor that is open for writing.
+func endPartialLine(*os.File, int64) error { return nil }
