@@ -3,12 +3,12 @@ package client
 import (
 	"bytes"
 	"cmp"
-	"strings"
 	"time"
 	"unicode/utf8"
 
 	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/protocol/standard"
 	"github.com/fallowmere/hopgate/registry"
 )
 
@@ -58,19 +58,21 @@ func ResolvePath(current *registry.Registry, path []string) ([]ir.LedgerID, erro
 	return current.ResolveLedgers(path)
 }
 
-// ResolvePolicy returns policy with ledger IDs instead of names, and protocol names in lower case.
+var knownProtocols = standard.NewSet()
+
+// ResolvePolicy returns policy with ledger IDs instead of names, and the protocols' own names.
 func ResolvePolicy(current *registry.Registry, policy Policy) (ir.Policy, error) {
 	if count := max(len(policy.Protocols), len(policy.ExcludedLedgers)); count > ir.MaxPolicyListLength {
 		return ir.Policy{}, ir.Errorf(ir.CodeInvalidArgument, "a list of the policy has %d elements, the limit is %d",
 			count, ir.MaxPolicyListLength)
 	}
 	var protocols []string
-	for _, protocol := range policy.Protocols {
-		protocol = strings.ToLower(protocol)
-		if err := checkText("protocol", protocol); err != nil {
+	for _, name := range policy.Protocols {
+		resolved, err := knownProtocols.Resolve(name)
+		if err != nil {
 			return ir.Policy{}, err
 		}
-		protocols = append(protocols, protocol)
+		protocols = append(protocols, resolved.Name())
 	}
 	excluded, err := current.ResolveLedgers(policy.ExcludedLedgers)
 	return ir.Policy{Protocols: protocols, MinThreshold: policy.MinThreshold, MaxHops: policy.MaxHops, ExcludedLedgers: excluded}, err

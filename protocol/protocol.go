@@ -2,6 +2,11 @@
 package protocol
 
 import (
+	"maps"
+	"slices"
+	"strings"
+	"unicode"
+
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -126,6 +131,30 @@ func NewSet(protocols ...Protocol) Set {
 		set[protocol.Name()] = protocol
 	}
 	return set
+}
+
+// NormalizeName returns a protocol's name in lower case, with underscores for hyphens and spaces.
+func NormalizeName(name string) string {
+	return strings.Map(func(character rune) rune {
+		if character == '-' || character == ' ' {
+			return '_'
+		}
+		return unicode.ToLower(character)
+	}, strings.TrimSpace(name))
+}
+
+// Resolve returns the protocol that name means, in any spelling that NormalizeName accepts.
+func (s Set) Resolve(name string) (Protocol, error) {
+	if resolved := s[NormalizeName(name)]; resolved != nil {
+		return resolved, nil
+	}
+	return nil, s.NewUnknownError(name)
+}
+
+// NewUnknownError returns the error for a name that the set lacks.
+func (s Set) NewUnknownError(name string) *ir.Error {
+	return ir.Errorf(ir.CodeInvalidArgument, "unknown protocol %.80q, expected one of %s",
+		name, strings.Join(slices.Sorted(maps.Keys(s)), ", "))
 }
 
 // CheckRegistry fails unless every link has a protocol of the set, with its roles and window.

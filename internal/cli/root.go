@@ -67,6 +67,7 @@ func NewRoot(c *command.Context) *cobra.Command {
 	root.AddCommand(newCommands(c)...)
 	root.InitDefaultCompletionCmd()
 	refuseEmptyFlags(root)
+	rewriteNumberFlags(root)
 	return root
 }
 

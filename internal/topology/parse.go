@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"reflect"
 	"regexp"
+	"slices"
 	"sort"
 	"strings"
 	"unicode/utf8"
@@ -31,9 +33,15 @@ const (
 )
 
 var (
-	unknownKeyPattern  = regexp.MustCompile(`(?s)field (.*) not found in type .*`)
-	repeatedKeyPattern = regexp.MustCompile(`(?s)field (.*) already set in type .*`)
-	wrongTypePattern   = regexp.MustCompile("(?s)^(line \\d+): cannot unmarshal (\\S+)( `.*`)? into (.+)$")
+	unknownKeyPattern   = regexp.MustCompile(`(?s)field (.*) not found in type .*`)
+	repeatedKeyPattern  = regexp.MustCompile(`(?s)field (.*) already set in type .*`)
+	wrongTypePattern    = regexp.MustCompile("(?s)^(line \\d+): cannot unmarshal (\\S+)( `.*`)? into (.+)$")
+	thousandsPattern    = regexp.MustCompile(`^\+?[1-9]\d{0,2}\.\d{3}$`)
+	leadingZeroPattern  = regexp.MustCompile(`^\+?0[\d_]+$`)
+	quotedNumberPattern = regexp.MustCompile("^`\\d+`$")
+
+	// allowListKeys are the lists that allow everything if they are absent.
+	allowListKeys = []string{"allowed_senders", "allowed_sources", "protocols"}
 )
 
 // Parse decodes a YAML or JSON topology. Build checks what it means.
@@ -91,14 +99,40 @@ func decodeDocument(encoded []byte, value any) (sections map[string]yaml.Node, e
 	} else if err != nil {
 		return nil, describeSyntaxError(encoded, err)
 	}
-	if err := decoder.Decode(&yaml.Node{}); !errors.Is(err, io.EOF) {
+	if hasMoreData(decoder) {
 		problems.add(0, "the file has data after its first document")
 	}
-	checkScalars(&root, &problems)
+	checkScalars(&root, listIntegerKeys(reflect.TypeOf(value)), &problems)
 	if err := problems.toError(ir.CodeMalformed); err != nil {
 		return nil, err
 	}
 	return sections, root.Decode(&sections)
+}
+
+// hasMoreData reports whether a further document of decoder is not empty.
+func hasMoreData(decoder *yaml.Decoder) bool {
+	for {
+		var document yaml.Node
+		if err := decoder.Decode(&document); err != nil || document.Content[0].Tag != "!!null" {
+			return !errors.Is(err, io.EOF)
+		}
+	}
+}
+
+// listIntegerKeys returns the keys of the integer fields in and below a type.
+func listIntegerKeys(parent reflect.Type) (keys []string) {
+	if kind := parent.Kind(); kind == reflect.Pointer || kind == reflect.Slice || kind == reflect.Map {
+		return listIntegerKeys(parent.Elem())
+	} else if kind != reflect.Struct {
+		return nil
+	}
+	for field := range parent.Fields() {
+		if zero := reflect.Zero(field.Type); zero.CanInt() || zero.CanUint() {
+			keys = append(keys, field.Tag.Get("yaml"))
+		}
+		keys = append(keys, listIntegerKeys(field.Type)...)
+	}
+	return keys
 }
 
 // countValues returns the number of nodes from node down, and fails if they exceed a bound of the file.
@@ -138,6 +172,9 @@ func describeTypeError(text string) string {
 		return unknownKeyPattern.ReplaceAllString(text, `unknown key "$1"`)
 	}
 	line, tag, scalar, goType := match[1], match[2], strings.TrimSpace(match[3]), match[4]
+	if tag == "!!str" && quotedNumberPattern.MatchString(scalar) && strings.HasPrefix(describeType(goType), "a whole number") {
+		return fmt.Sprintf("%s: the value is the text %s, expected a whole number without quotes", line, scalar)
+	}
 	actual := cmp.Or(map[string]string{"!!seq": "a list", "!!map": "a mapping"}[tag], scalar)
 	return fmt.Sprintf("%s: the value is %s, expected %s", line, actual, describeType(goType))
 }
@@ -174,21 +211,33 @@ func findErrorLine(encoded []byte, cause error) int {
 	return 1 + bytes.Count(encoded[:offset], []byte("\n"))
 }
 
-// checkScalars refuses what the decoder would accept with a loss: it truncates fractions, drops
-// empty list items, and cannot tell a zero window from the default.
-func checkScalars(parent *yaml.Node, problems *problemList) {
+// checkScalars refuses what the decoder would accept with a loss: it truncates fractions, reads a thousands point as a
+// decimal one and a padded number as octal, drops empty list items, and cannot tell a zero window or an empty list from
+// the default.
+func checkScalars(parent *yaml.Node, integerKeys []string, problems *problemList) {
 	for index, node := range parent.Content {
-		isValue := index%2 == 1 && parent.Kind == yaml.MappingNode
-		isWindow := isValue && parent.Content[index-1].Value == "challenge_window_ms"
+		var key string
+		if index%2 == 1 && parent.Kind == yaml.MappingNode {
+			key = parent.Content[index-1].Value
+		}
+		value, isInteger := cmp.Or(node.Alias, node), key != "" && slices.Contains(integerKeys, key)
 		var number float64
 		switch {
-		case isWindow && node.Decode(&number) == nil && number == 0:
+		case key == "challenge_window_ms" && node.Decode(&number) == nil && number == 0:
 			problems.add(node.Line, "challenge_window_ms is 0; omit the key for the protocol's default")
 		case node.Tag == "!!float" && node.Decode(&number) == nil && number != float64(int64(number)):
 			problems.add(node.Line, "%s is not a whole number", node.Value)
+		case isInteger && thousandsPattern.MatchString(value.Value):
+			whole, fraction, _ := strings.Cut(value.Value, ".")
+			problems.add(node.Line, "%s is %s, which is ambiguous; write %s or %s", key, value.Value, whole+fraction, whole)
+		case isInteger && leadingZeroPattern.MatchString(value.Value):
+			problems.add(node.Line, "%s is %s, which YAML can read as octal; write %s", key, value.Value,
+				cmp.Or(strings.TrimLeft(value.Value, "+0_"), "0"))
+		case slices.Contains(allowListKeys, key) && (value.Tag == "!!null" || value.Tag == "!!seq" && len(value.Content) == 0):
+			problems.add(parent.Content[index-1].Line, "%s is empty; list at least one, or omit the key to allow all", key)
 		case node.Tag == "!!null" && parent.Kind == yaml.SequenceNode:
 			problems.add(node.Line, "the list item is empty")
 		}
-		checkScalars(node, problems)
+		checkScalars(node, integerKeys, problems)
 	}
 }

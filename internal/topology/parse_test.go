@@ -74,3 +74,30 @@ func TestOversizedTopologiesAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestValueIsReadAsMeantOrRefused(t *testing.T) {
+	const application = "applications:\n  - name: inbox\n    "
+	for text, expected := range map[string]string{
+		"links: [{challenge_window_ms: 600.000}]":     "line 1: challenge_window_ms is 600.000, which is ambiguous; write 600000 or 600",
+		"ledgers: [{finality_delay_ms: 0400}]":        "line 1: finality_delay_ms is 0400, which YAML can read as octal; write 400",
+		"ledgers: [{limits: {early_bytes: 0_10}}]":    "line 1: early_bytes is 0_10",
+		"signers: {attestor: {threshold: 010}}":       "line 1: threshold is 010",
+		"ledgers: [{name: &n 010, replicas: *n}]":     "line 1: replicas is 010",
+		`ledgers: [{finality_delay_ms: "400"}]`:       "line 1: the value is the text `400`, expected a whole number without quotes",
+		application + "allowed_senders: []":           "line 3: allowed_senders is empty",
+		application + "allowed_sources:\n    # - a\n": "line 3: allowed_sources is empty",
+		application + "policy: {protocols: []}":       "line 3: protocols is empty",
+		"ledgers: []\n---\nlinks: []\n":               "data after its first document",
+	} {
+		if _, err := topology.Parse([]byte(text)); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%q has the error %v, expected %q", text, err, expected)
+		}
+	}
+	parsed, err := topology.Parse([]byte("---\nledgers: [{finality_delay_ms: 60000.0, rate_limit: 0}]\n---\n# end\n"))
+	if err != nil || parsed.Ledgers[0].FinalityDelay != 60000 {
+		t.Errorf("got %+v, %v, expected a finality delay of 60000 ms", parsed, err)
+	}
+	if hosts, err := topology.ParseHosts([]byte("hosts: [{name: a, site: 01}]")); err != nil || hosts[0].Site != "01" {
+		t.Errorf("got %+v, %v, expected the site 01", hosts, err)
+	}
+}

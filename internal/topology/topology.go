@@ -97,11 +97,6 @@ type Client struct {
 	line int
 }
 
-// NormalizeProtocol returns name in lower case, with underscores for hyphens and spaces.
-func NormalizeProtocol(name string) string {
-	return strings.NewReplacer("-", "_", " ", "_").Replace(strings.ToLower(strings.TrimSpace(name)))
-}
-
 // Names of the presets.
 const (
 	// PresetDemo has six ledgers. From alpha, the ledgers hub, beta, gamma and rollup are 1, 2, 3 and

@@ -49,14 +49,6 @@ func (b *builder) resolveLedgers(names []string) (ids []ir.LedgerID, err error) 
 	return ids, nil
 }
 
-func (b *builder) resolveProtocol(name string) (protocol.Protocol, error) {
-	if resolved := b.options.Protocols[NormalizeProtocol(name)]; resolved != nil {
-		return resolved, nil
-	}
-	return nil, fmt.Errorf("unknown protocol %q, expected one of %s",
-		name, strings.Join(slices.Sorted(maps.Keys(b.options.Protocols)), ", "))
-}
-
 // checkSigners fails unless every key of signers is one of roles and has a possible threshold.
 func checkSigners(signers map[string]Signers, roles []protocol.Role) error {
 	var names []string
@@ -86,7 +78,7 @@ func (b *builder) resolveLink(link *Link) (record registry.Link, err error) {
 	if err != nil {
 		return record, err
 	}
-	resolved, err := b.resolveProtocol(link.Protocol)
+	resolved, err := b.options.Protocols.Resolve(link.Protocol)
 	if err != nil {
 		return record, err
 	}
@@ -108,7 +100,7 @@ func (b *builder) resolveLink(link *Link) (record registry.Link, err error) {
 
 // getLinkKey returns a text that is equal for two links only if one is a duplicate of the other.
 func getLinkKey(link *Link) string {
-	return fmt.Sprint(slices.Sorted(slices.Values(link.Between)), NormalizeProtocol(link.Protocol), link.ChallengeWindow, link.Signers)
+	return fmt.Sprint(slices.Sorted(slices.Values(link.Between)), protocol.NormalizeName(link.Protocol), link.ChallengeWindow, link.Signers)
 }
 
 func (b *builder) resolveApplication(application *Application) (record registry.Application, err error) {
@@ -132,7 +124,7 @@ func (b *builder) resolveApplication(application *Application) (record registry.
 		Policy: ir.Policy{MinThreshold: policy.MinThreshold, MaxHops: policy.MaxHops},
 	}
 	for _, name := range policy.Protocols {
-		resolved, err := b.resolveProtocol(name)
+		resolved, err := b.options.Protocols.Resolve(name)
 		if err != nil {
 			return record, err
 		}

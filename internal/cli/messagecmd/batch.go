@@ -112,6 +112,11 @@ func (b *batch) sendLines(ctx context.Context, reader *bufio.Reader) (err error)
 		if len(buffer) <= maxLineSize && len(bytes.TrimSpace(text)) == 0 {
 			continue
 		}
+		// The last element of an array is a valid line, and would be sent without the others.
+		if b.lastLineNumber.Load() == 0 && bytes.HasPrefix(bytes.TrimSpace(text), []byte("[")) {
+			return ir.Errorf(ir.CodeInvalidArgument, "line %d starts a JSON array, expected one JSON object per line; "+
+				"convert the file with `jq -c '.[]'`", number)
+		}
 		line := &pendingLine{number: number, finished: make(chan struct{})}
 		select {
 		case b.pending <- line:

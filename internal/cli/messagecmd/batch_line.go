@@ -2,6 +2,7 @@ package messagecmd
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -20,15 +21,15 @@ const maxLineSize = 8 << 20
 
 // batchLine is one line of a batch file.
 type batchLine struct {
-	Source        string       `json:"source"`
-	Destination   string       `json:"destination"`
-	Payload       *string      `json:"payload,omitzero"`
-	PayloadBase64 []byte       `json:"payload_base64,omitzero"`
-	Application   *string      `json:"app,omitzero"`
-	Channel       string       `json:"channel,omitzero"`
-	Ordered       bool         `json:"ordered,omitzero"`
-	Path          ledgerList   `json:"path,omitzero"`
-	Timeout       *ir.Duration `json:"timeout_ms,omitzero"`
+	Source        string        `json:"source"`
+	Destination   string        `json:"destination"`
+	Payload       *string       `json:"payload,omitzero"`
+	PayloadBase64 []byte        `json:"payload_base64,omitzero"`
+	Application   *string       `json:"app,omitzero"`
+	Channel       string        `json:"channel,omitzero"`
+	Ordered       bool          `json:"ordered,omitzero"`
+	Path          ledgerList    `json:"path,omitzero"`
+	Timeout       *milliseconds `json:"timeout_ms,omitzero"`
 	Policy        struct {
 		Protocols       []string `json:"protocols,omitzero"`
 		MinThreshold    uint8    `json:"min_threshold,omitzero"`
@@ -47,7 +48,7 @@ func newBatchLine(source string, message client.Message) batchLine {
 		Source: source, Destination: message.Destination, Application: omitZero(message.Application),
 		PayloadBase64: append([]byte{}, message.Payload...), // An empty payload needs its key too.
 		Channel:       message.Channel, Ordered: message.Ordered,
-		Path: message.Path, Timeout: omitZero(ir.Duration(message.Timeout.Milliseconds())),
+		Path: message.Path, Timeout: omitZero(milliseconds(message.Timeout.Milliseconds())),
 		IdempotencyKey: omitZero(message.IdempotencyKey), KeyCreatedAt: message.KeyCreatedAt,
 	}
 	line.Policy.Protocols, line.Policy.ExcludedLedgers = message.Policy.Protocols, message.Policy.ExcludedLedgers
@@ -65,6 +66,14 @@ func omitZero[T comparable](value T) *T {
 
 // getOrZero is the inverse of omitZero.
 func getOrZero[T any](value *T) T { return *cmp.Or(value, new(T)) }
+
+// milliseconds is a whole number, which may end in ".0" as in the export of a table with missing values.
+type milliseconds int64
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (m *milliseconds) UnmarshalJSON(encoded []byte) error {
+	return json.Unmarshal(bytes.TrimSuffix(encoded, []byte(".0")), (*int64)(m))
+}
 
 // ledgerList is an array of names, or one string as in --path.
 type ledgerList []string
@@ -113,7 +122,7 @@ func parseLine(text []byte, sender string) (string, client.Message, error) {
 func (l *batchLine) buildMessage() client.Message {
 	message := client.Message{
 		Destination: l.Destination, Application: getOrZero(l.Application), Channel: l.Channel, Ordered: l.Ordered,
-		Timeout: getOrZero(l.Timeout).Std(), Path: l.Path, Policy: client.Policy(l.Policy), Payload: l.PayloadBase64,
+		Timeout: ir.Duration(getOrZero(l.Timeout)).Std(), Path: l.Path, Policy: client.Policy(l.Policy), Payload: l.PayloadBase64,
 		IdempotencyKey: getOrZero(l.IdempotencyKey), KeyCreatedAt: l.KeyCreatedAt,
 	}
 	if l.Payload != nil {
@@ -153,7 +162,7 @@ func (l *batchLine) checkValues() error {
 		return errors.New(`the keys "source" and "destination" are required`)
 	case (l.Payload == nil) == (l.PayloadBase64 == nil):
 		return errors.New(`exactly one of the keys "payload" and "payload_base64" is required`)
-	case l.Timeout != nil && (*l.Timeout <= 0 || *l.Timeout > ir.MaxTimeout):
+	case l.Timeout != nil && (*l.Timeout <= 0 || ir.Duration(*l.Timeout) > ir.MaxTimeout):
 		return fmt.Errorf("timeout_ms is %d, expected 1 to %d", *l.Timeout, ir.MaxTimeout)
 	case l.IdempotencyKey != nil && *l.IdempotencyKey == "":
 		return errors.New(`the value of "idempotency_key" is empty; give one, or omit the key`)

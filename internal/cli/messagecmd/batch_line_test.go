@@ -13,7 +13,7 @@ import (
 func TestParseLine(t *testing.T) {
 	source, message, err := parseLine([]byte(`{"source":"A","destination":"B",`+
 		`"payload_base64":"/w==","app":"x","channel":"c","ordered":true,`+
-		`"path":"A, B","timeout_ms":1500,"policy":{"max_hops":2}}`+"\r\n"), "admin")
+		`"path":"A, B","timeout_ms":1500.0,"policy":{"max_hops":2}}`+"\r\n"), "admin")
 	expected := client.Message{
 		Destination: "B", Application: "x", Channel: "c", Ordered: true, Path: []string{"A", "B"},
 		Timeout: 1500 * time.Millisecond, Policy: client.Policy{MaxHops: 2}, Payload: []byte{0xff},
@@ -28,6 +28,7 @@ func TestParseLine(t *testing.T) {
 		prefix + `,"payload":"","path":7}`:                             "path",
 		prefix + `,"payload":"","policy":{"x":1}}`:                     `unknown field "x"`,
 		prefix + `,"payload":"","timeout_ms":-1}`:                      "timeout_ms",
+		prefix + `,"payload":"","timeout_ms":600.000}`:                 "timeout_ms",
 		prefix + `,"payload":""} {}`:                                   "own line",
 		prefix + ",\"payload\":\"\xe9\"}":                              "UTF-8",
 		prefix:                                                         "one JSON object",
@@ -69,5 +70,14 @@ func TestOversizedLineIsSkippedInBoundedMemory(t *testing.T) {
 	}
 	if line, err := readLine(reader, nil); string(line) != "next\n" || err != nil {
 		t.Errorf("the next line is %.20q with the error %v", line, err)
+	}
+}
+
+func TestBatchOfAJSONArraySendsNothing(t *testing.T) {
+	const line = `{"source":"A","destination":"B","payload":""}`
+	b := &batch{pending: make(chan *pendingLine, 8)}
+	err := b.sendLines(t.Context(), bufio.NewReader(strings.NewReader("\n[\n"+line+",\n"+line+"\n]\n")))
+	if err == nil || !strings.Contains(err.Error(), "JSON array") || len(b.pending) > 0 {
+		t.Errorf("got %v and %d lines, expected an error that names the array, and none", err, len(b.pending))
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/rollout"
 	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/ir"
+	protocols "github.com/fallowmere/hopgate/protocol"
 	"github.com/fallowmere/hopgate/registry"
 )
 
@@ -85,7 +86,7 @@ func resolveLink(current *registry.Registry, selector []string, protocol string)
 		}
 	}
 	links := slices.DeleteFunc(slices.Clone(current.Records().Links), func(link registry.Link) bool {
-		return link.Removed || !isSelected(&link) || protocol != "" && link.Protocol != topology.NormalizeProtocol(protocol)
+		return link.Removed || !isSelected(&link) || protocol != "" && link.Protocol != protocols.NormalizeName(protocol)
 	})
 	switch len(links) {
 	case 0:

@@ -100,6 +100,11 @@ func (s *Source) planSend(plan *sendPlan, sender string, send *ir.Send, payloadH
 
 // checkSendLimits says whether plan may add send, with which it has planBytes.
 func (s *Source) checkSendLimits(plan *sendPlan, send *ir.Send, timeout ir.Duration, planBytes uint64) *ir.Error {
+	for _, name := range send.Policy.Protocols {
+		if s.block.HasRulesV5() && s.block.Protocols[name] == nil {
+			return s.block.Protocols.NewUnknownError(name)
+		}
+	}
 	switch {
 	case s.block.Registry.GetLedger(send.Destination) == nil:
 		return ir.Errorf(ir.CodeUnknownLedger, "ledger %d is unknown at registry revision %d", send.Destination,

@@ -269,6 +269,7 @@ test("input that would be changed or ignored is refused by name", OPTIONS, async
     ["idempotency_key", () => client.send("alpha", { ...message, idempotency_key: "key" } as never)],
     ["idempotency_key", () => client.send("alpha", message, { idempotency_key: "key" } as never)],
     ["max_hops", () => client.send("alpha", { ...message, policy: { max_hops: 1 } as never })],
+    ['"quorum"', () => client.send("alpha", { ...message, policy: { protocols: ["Light-Client", "quorum"] } })],
     ["ordered", () => client.send("alpha", { ...message, ordered: "false" as never })],
     ["digets", () => client.getStatus("alpha/hub/inbox/1", { digets: "" } as never)],
     ["digets", () => client.waitForOutcome("alpha/hub/inbox/1", { digets: "" } as never)],

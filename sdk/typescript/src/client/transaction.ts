@@ -1,5 +1,6 @@
 // The encoding of client transactions: the specification's section 12.
 import { createHash, randomBytes, sign } from "node:crypto";
+import { PROTOCOL_ROLES } from "../verifier/chain.js";
 import { checkRule, quoteText } from "../verifier/errors.js";
 import { isWellFormed } from "../verifier/json.js";
 import type { Registry } from "../verifier/registry.js";
@@ -125,7 +126,7 @@ export function encodeSend(registry: Registry, message: Message): Uint8Array {
   checkInteger("the length of path", path.length, MAX_HOPS + 1);
   checkInteger("the length of a policy's list", Math.max(protocols.length, excludedLedgers.length), MAX_POLICY_LIST_LENGTH);
   const policy = encodePolicy({
-    protocols: protocols.map((protocol) => checkName("protocol", protocol.toLowerCase())),
+    protocols: protocols.map(resolveProtocol),
     minThreshold: checkInteger("minThreshold", minThreshold, 255),
     maxHops: checkInteger("maxHops", maxHops, 255),
     excludedLedgers: resolveIds(excludedLedgers),
@@ -212,4 +213,12 @@ export function signTransaction(
   const prefix = writer.finish();
   const digest = hashParts(Uint8Array.of(0x0a), network, hashParts(body), prefix);
   return Buffer.concat([Uint8Array.of(0x01, scope === undefined ? 0x0a : 0x0d), prefix, body, sign(null, digest, credentials.signingKey)]);
+}
+
+/** Returns the protocol that `name` means. Letter case, hyphens and spaces do not matter. */
+function resolveProtocol(name: string): string {
+  const resolved = checkName("protocol", name).trim().toLowerCase().replace(/[- ]/g, "_");
+  const known = [...PROTOCOL_ROLES.keys()].sort().join(", ");
+  checkRule(PROTOCOL_ROLES.has(resolved), "invalid_argument", `unknown protocol ${quoteText(name)}, expected one of ${known}`);
+  return resolved;
 }

@@ -11,7 +11,7 @@ import { decodeExactly } from "./wire.js";
 const CLOCK_TOLERANCE_MS = 250;
 
 /** The roles whose quorums form each protocol's evidence. `null` stands for the sender's validators. */
-const PROTOCOL_ROLES = new Map<string, (string | null)[]>([
+export const PROTOCOL_ROLES = new Map<string, (string | null)[]>([
   ["light_client", [null]],
   ["committee", ["attestor"]],
   ["optimistic", ["proposer", "watcher"]],
