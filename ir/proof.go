@@ -45,12 +45,14 @@ const (
 	proofStatus
 	proofBoundStatus
 	proofSourceStatus
+	proofBoundSourceStatus
 )
 
 // statementKinds maps each kind of proof to the kind of its statement.
 var statementKinds = []statementKind{
 	proofJourney: statementCheckpoint, proofStatus: statementStatus,
 	proofBoundStatus: statementBoundStatus, proofSourceStatus: statementSourceStatus,
+	proofBoundSourceStatus: statementBoundSourceStatus,
 }
 
 // GetStatement returns what Certificate signs.
@@ -83,7 +85,7 @@ func (p *Proof) Encode() []byte {
 func DecodeProof(encoded []byte) (*Proof, error) {
 	reader := wire.NewReader(encoded)
 	proof := &Proof{Version: reader.VersionUpTo(ProofVersion)}
-	if kind := readEnum(reader, proofSourceStatus); kind == proofJourney {
+	if kind := readEnum(reader, proofBoundSourceStatus); kind == proofJourney {
 		proof.Journey = &Journey{
 			Bundle:       reader.Bytes(MaxBatchSize),
 			Outcome:      ReadOutcome(reader),

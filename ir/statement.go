@@ -19,6 +19,7 @@ const (
 	statementBoundStatus
 	statementSourceStatus
 	statementStreamEnds
+	statementBoundSourceStatus
 )
 
 // HashStatement returns the digest that validators sign for an encoded statement.
@@ -86,7 +87,7 @@ func (s OutboxStart) Encode() []byte {
 }
 
 func readStatement(reader *wire.Reader) Statement {
-	switch kind := readEnum(reader, statementStreamEnds); kind {
+	switch kind := readEnum(reader, statementBoundSourceStatus); kind {
 	case statementCheckpoint:
 		return ReadCheckpoint(reader)
 	case statementCursor:

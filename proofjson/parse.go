@@ -109,9 +109,6 @@ func (d *journeyDocument) openRevisions(genesis *registry.Registry) (*registry.R
 }
 
 func (d *statusDocument) buildProof(embedded *registry.Registry) (*ir.Proof, *ir.Error) {
-	if d.Outcome.BySource && d.Message.Digest != (hash{}) {
-		return nil, ir.Errorf(ir.CodeMalformed, "a proof with outcome.by_source has no message.digest")
-	}
 	id, idErr := d.Message.resolve(embedded)
 	verdict, verdictErr := parseEnum("outcome.verdict", d.Outcome.Verdict, ir.VerdictIDConflict)
 	quorum, quorumErr := d.Outcome.Certificate.buildQuorum()

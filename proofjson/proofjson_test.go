@@ -20,9 +20,13 @@ import (
 type object = map[string]any
 
 func verifyText(genesis *registry.Registry, text []byte) *ir.Error {
+	return verifyMessageText(genesis, text, verifier.Expectation{})
+}
+
+func verifyMessageText(genesis *registry.Registry, text []byte, expected verifier.Expectation) *ir.Error {
 	proof, err := proofjson.Parse(genesis, text)
 	if err == nil {
-		_, err = verifier.VerifyProof(genesis, standard.NewSet(), proof)
+		_, err = verifier.VerifyMessageProof(genesis, standard.NewSet(), proof, expected)
 	}
 	return ir.AsError(err, ir.CodeInternal)
 }
@@ -122,7 +126,7 @@ func visitAlterations(path string, parent any, check func(path string)) {
 func TestEditingAnyValueFailsAndNamesItsHop(t *testing.T) {
 	names := []string{
 		"executed_4_hops", "application_error", "status_after_revision", "after_revision_of_version_1",
-		"over_added_records", "predecessor", "status_with_digest", "status_by_source",
+		"over_added_records", "predecessor", "status_by_source_with_digest", "status_with_digest", "status_by_source",
 	}
 	for _, test := range forgetest.ListValidCases(t) {
 		if !slices.Contains(names, test.Name) {
@@ -142,7 +146,7 @@ func TestEditingAnyValueFailsAndNamesItsHop(t *testing.T) {
 					return
 				}
 				editCount++
-				refusal, hopIndex := verifyText(n.Registry, encodeObject(n, document)), 0
+				refusal, hopIndex := verifyMessageText(n.Registry, encodeObject(n, document), test.Expected), 0
 				if refusal == nil || refusal.Code == ir.CodeInternal {
 					t.Errorf("%s: got %v", path, refusal)
 				} else if _, err := fmt.Sscanf(path, ".hops.%d", &hopIndex); err == nil && refusal.Hop != hopIndex+1 {

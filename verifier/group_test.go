@@ -166,7 +166,7 @@ func (l *linkedLine) proveFromHistory(packet *ir.Packet, stored *ir.StoredCovers
 	}
 	proof, err := l.CompleteProof(3, &ir.Proof{Journey: journey})
 	l.Check(err)
-	l.Check(verifyInput(l.Registry, proof.Encode()))
+	l.Check(verifyInput(l.Registry, proof.Encode(), verifier.Expectation{}))
 	return !bytes.Equal(original, journey.Bundle)
 }
 

@@ -32,7 +32,18 @@ type HopReport struct {
 // VerifyProof checks proof offline. The root of trust is trusted: the registry of the network's
 // manifest, at revision 0 or later. The proof's revisions must agree with those that trusted has,
 // and later ones yield Report.Warnings. Every error is an *ir.Error.
+//
+// It accepts the proof of any message, except an id_conflict with a digest: another message with that
+// ID may have executed. VerifyMessageProof also checks which message the proof is of.
 func VerifyProof(trusted *registry.Registry, protocols protocol.Set, proof *ir.Proof) (*Report, error) {
+	return VerifyMessageProof(trusted, protocols, proof, Expectation{})
+}
+
+// VerifyMessageProof is VerifyProof for the expected message. A status proof has no header from which
+// to compute its digest, so it matches expected.Digest only together with expected.ID.
+func VerifyMessageProof(
+	trusted *registry.Registry, protocols protocol.Set, proof *ir.Proof, expected Expectation,
+) (*Report, error) {
 	contents, err := OpenProof(trusted, proof)
 	if err != nil {
 		return nil, err
@@ -59,6 +70,9 @@ func VerifyProof(trusted *registry.Registry, protocols protocol.Set, proof *ir.P
 	}
 	if certified.Err != nil {
 		return nil, ir.Errorf(certified.Err.Code, "the outcome's certificate: %s", certified.Err.Detail)
+	}
+	if err := expected.check(contents); err != nil {
+		return nil, err
 	}
 	return batch.buildReport(contents, certificate, trusted), nil
 }

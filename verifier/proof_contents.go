@@ -25,6 +25,7 @@ type Contents struct {
 	// Outcome has no Result in a status proof.
 	Outcome ir.Outcome
 	// Digest is the message's digest. It is zero for a status that binds none; see ir.Status.
+	// That of a status identifies a message only together with ID.
 	Digest ir.Hash
 	// BySource marks a status that the source certifies, and not the destination.
 	BySource bool

@@ -22,17 +22,21 @@ var (
 )
 
 func verifyBinary(trusted *registry.Registry, encoded []byte) (*verifier.Report, error) {
+	return verifyMessageBinary(trusted, encoded, verifier.Expectation{})
+}
+
+func verifyMessageBinary(trusted *registry.Registry, encoded []byte, expected verifier.Expectation) (*verifier.Report, error) {
 	proof, err := ir.DecodeProof(encoded)
 	if err != nil {
 		return nil, err
 	}
-	return verifier.VerifyProof(trusted, protocols, proof)
+	return verifier.VerifyMessageProof(trusted, protocols, proof, expected)
 }
 
 func TestValidProofsVerify(t *testing.T) {
 	genesis := forgetest.New(t).Registry
 	for _, test := range forgetest.ListValidCases(t) {
-		report, err := verifyBinary(genesis, test.Proof.Encode())
+		report, err := verifyMessageBinary(genesis, test.Proof.Encode(), test.Expected)
 		if err != nil {
 			t.Errorf("%s: %v", test.Name, err)
 			continue
@@ -65,7 +69,7 @@ func TestInvalidProofsNameTheRuleAndTheHop(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		err = verifyInput(known, test.Input)
+		err = verifyInput(known, test.Input, test.Expected)
 		if refusal := ir.AsError(err, ir.CodeInternal); refusal == nil || refusal.Code != test.Code || refusal.Hop != test.Hop {
 			t.Errorf("%s: got %v, expected %s at hop %d", test.Name, err, test.Code, test.Hop)
 		}
@@ -82,10 +86,11 @@ func TestEverySingleByteChangeFails(t *testing.T) {
 	genesis := forgetest.New(t).Registry
 	names := []string{"executed_1_hops", "executed_2_hops", "executed_3_hops", "executed_4_hops", "expired_by_settlement", "cancelled", "status", "certified_at_later_revision", "status_after_revision"}
 	names = append(names, "after_handovers", "over_added_records", "status_with_digest", "status_by_source",
-		"after_revision_of_version_1", "whole_revisions")
+		"status_by_source_with_digest", "after_revision_of_version_1", "whole_revisions")
 	cases := forgetest.ListValidCases(t)
 	for _, name := range names {
-		encoded := cases[slices.IndexFunc(cases, func(c forgetest.Case) bool { return c.Name == name })].Proof.Encode()
+		test := cases[slices.IndexFunc(cases, func(c forgetest.Case) bool { return c.Name == name })]
+		encoded := test.Proof.Encode()
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			altered := bytes.Clone(encoded)
@@ -96,12 +101,12 @@ func TestEverySingleByteChangeFails(t *testing.T) {
 				}
 				for _, value := range values {
 					altered[index] = value
-					if _, err := verifyBinary(genesis, altered); err == nil {
+					if _, err := verifyMessageBinary(genesis, altered, test.Expected); err == nil {
 						t.Errorf("the proof verifies with byte %d changed from %#x to %#x", index, original, value)
 					}
 				}
 				altered[index] = original
-				if _, err := verifyBinary(genesis, encoded[:index]); err == nil {
+				if _, err := verifyMessageBinary(genesis, encoded[:index], test.Expected); err == nil {
 					t.Errorf("the proof verifies when truncated to %d bytes", index)
 				}
 			}

@@ -65,6 +65,9 @@ func TestVectors(t *testing.T) {
 		if test.Known != nil {
 			entry["known"] = test.Known
 		}
+		if test.Expected != (verifier.Expectation{}) {
+			entry["expected"] = test.Expected
+		}
 		if proofs = append(proofs, entry); test.Code != "" {
 			entry["rule"], entry["code"], entry["hop"] = test.Rule, test.Code, test.Hop
 			continue
@@ -79,10 +82,10 @@ func TestVectors(t *testing.T) {
 	checkJSONVector(t, "proofs.json", proofs)
 }
 
-func verifyInput(trusted *registry.Registry, input []byte) error {
+func verifyInput(trusted *registry.Registry, input []byte, expected verifier.Expectation) error {
 	proof, err := proofjson.Parse(trusted, input)
 	if err == nil {
-		_, err = verifier.VerifyProof(trusted, protocols, proof)
+		_, err = verifier.VerifyMessageProof(trusted, protocols, proof, expected)
 	}
 	return err
 }
@@ -102,6 +105,7 @@ func checkPublishedVectors(t *testing.T, directory string) {
 		Name, Text, Code string
 		Binary           []byte
 		Known            [][]byte
+		Expected         verifier.Expectation
 		Hop              int
 	}
 	n.Check(json.Unmarshal(contents, &vectors))
@@ -116,7 +120,7 @@ func checkPublishedVectors(t *testing.T, directory string) {
 		}
 		t.Run(vector.Name, func(t *testing.T) {
 			for _, input := range inputs {
-				err := verifyInput(known, input)
+				err := verifyInput(known, input, vector.Expected)
 				result := "valid"
 				if refusal := ir.AsError(err, ir.CodeInternal); refusal != nil {
 					result = fmt.Sprint(refusal.Code, " ", refusal.Hop)

@@ -98,7 +98,7 @@ func (s *server) buildProof(ctx context.Context, request *hopgatev1.GetProofRequ
 		if sourceErr != nil {
 			return nil, sourceErr
 		}
-		return status.BuildProof(digest)
+		return status.BuildProof(gateway.GetRegistry(), digest)
 	})
 	return proof, sourceErr
 }

@@ -33,11 +33,19 @@ type hopView struct {
 
 // parseMessage returns the parameters id and digest. The digest is optional.
 func (s *server) parseMessage(r *http.Request) (id ir.MessageID, digest ir.Hash, err error) {
-	if text := r.URL.Query().Get("digest"); text != "" && digest.UnmarshalText([]byte(text)) != nil {
-		return id, digest, ir.Errorf(ir.CodeInvalidArgument, "digest is %.80q, expected 64 hexadecimal digits", text)
+	if digest, err = parseDigest(r); err == nil {
+		id, err = s.network.ParseMessageID(r.Context(), r.URL.Query().Get("id"))
 	}
-	id, err = s.network.ParseMessageID(r.Context(), r.URL.Query().Get("id"))
 	return id, digest, err
+}
+
+// parseDigest returns the parameter digest, or zero if r has none.
+func parseDigest(r *http.Request) (digest ir.Hash, err error) {
+	text := r.URL.Query().Get("digest")
+	if text != "" && (digest.UnmarshalText([]byte(text)) != nil || digest == ir.Hash{}) {
+		err = ir.Errorf(ir.CodeInvalidArgument, "digest is %.80q, expected 64 hexadecimal digits that are not all 0", text)
+	}
+	return digest, err
 }
 
 func (s *server) getMessage(r *http.Request) (any, error) {
@@ -111,16 +119,26 @@ func (s *server) getEvidence(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	id, _, _ := s.parseMessage(r) // fetchProof has parsed it.
-	checked, expectedID := verifyProof(s.network.Registry(), proof), s.network.FormatMessageID(id)
-	if checked.Error == nil && checked.ID != expectedID {
-		failure := ir.Errorf(ir.CodeWrongEndpoint, "the proof is of message %s, expected %s", checked.ID, expectedID)
-		return verification{Error: failure}, nil
+	id, digest, _ := s.parseMessage(r) // fetchProof has parsed it.
+	switch claimed := proof.Status; {
+	case claimed != nil && claimed.Digest == ir.Hash{}:
+		digest = ir.Hash{} // The client has compared it with the source's.
+	case claimed != nil && claimed.Verdict == ir.VerdictIDConflict && digest == ir.Hash{}:
+		status, err := s.network.GetStatus(r.Context(), id)
+		if err != nil {
+			return nil, err
+		}
+		_ = digest.UnmarshalText([]byte(status.Digest)) // The verifier refuses the proof without a digest.
 	}
-	return checked, nil
+	expected := verifier.Expectation{ID: s.network.FormatMessageID(id), Digest: digest}
+	return verifyProof(s.network.Registry(), proof, expected), nil
 }
 
 func (s *server) verifyUpload(r *http.Request) (any, error) {
+	digest, err := parseDigest(r)
+	if err != nil {
+		return nil, err
+	}
 	encoded, err := io.ReadAll(io.LimitReader(r.Body, proofjson.MaxSize+1))
 	if err != nil {
 		return nil, ir.Errorf(ir.CodeInvalidArgument, "reading the request body: %v", err)
@@ -129,13 +147,13 @@ func (s *server) verifyUpload(r *http.Request) (any, error) {
 	trusted := s.network.RefreshRegistry(r.Context())
 	proof, failure := proofjson.Parse(trusted, encoded)
 	if failure == nil {
-		return verifyProof(trusted, proof), nil
+		return verifyProof(trusted, proof, verifier.Expectation{ID: r.URL.Query().Get("id"), Digest: digest}), nil
 	}
 	return verification{Error: ir.AsError(failure, ir.CodeMalformed)}, nil
 }
 
-func verifyProof(trusted *registry.Registry, proof *ir.Proof) verification {
-	report, err := verifier.VerifyProof(trusted, standard.NewSet(), proof)
+func verifyProof(trusted *registry.Registry, proof *ir.Proof, expected verifier.Expectation) verification {
+	report, err := verifier.VerifyMessageProof(trusted, standard.NewSet(), proof, expected)
 	if err != nil {
 		return verification{Error: ir.AsError(err, ir.CodeMalformed)}
 	}

@@ -82,6 +82,8 @@ func TestForgedIDsFailGenuineMessagesUntilTheStreamIsAdvanced(t *testing.T) {
 	expectCode(t, f.alpha.Execute(ordered)[0].Err, ir.CodeChannelClosed)
 	f.expectEndorsed(ir.Status{ID: id, Verdict: ir.VerdictIDConflict, BySource: true}, true)
 	f.expectEndorsed(ir.Status{ID: id, Verdict: ir.VerdictExecuted, BySource: true}, false)
+	f.expectEndorsed(ir.Status{ID: id, Verdict: ir.VerdictIDConflict, Digest: f.getSourceStatus(id).Digest, BySource: true}, true)
+	f.expectEndorsed(ir.Status{ID: id, Verdict: ir.VerdictIDConflict, Digest: ir.Hash{1}, BySource: true}, false)
 	f.expectEndorsed(ir.Status{ID: id, Verdict: ir.VerdictExecuted, Digest: f.getSourceStatus(id).Digest}, false)
 	f.expectEndorsed(ir.Status{ID: id, Verdict: ir.VerdictExecuted}, false)
 	expectEqual(t, "the conflict sequence", f.alpha.GetOverview(f.Now).Streams[0].ConflictSequence, 1)

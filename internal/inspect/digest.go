@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 // GetDigest returns the digest of the message that the destination has, or zero if it has none.
@@ -46,8 +47,8 @@ func (d *Decision) buildStatusProof(digest ir.Hash) (*ir.Proof, *ir.Error) {
 }
 
 // BuildProof returns the source's proof of a settled message, without its certificate. Unless digest is
-// zero, the source must retain it.
-func (s *SourceStatus) BuildProof(digest ir.Hash) (*ir.Proof, *ir.Error) {
+// zero, the source must retain it. current is the source's registry.
+func (s *SourceStatus) BuildProof(current *registry.Registry, digest ir.Hash) (*ir.Proof, *ir.Error) {
 	switch {
 	case s.Verdict == 0:
 		return nil, ir.Errorf(ir.CodeUnknownMessage,
@@ -57,5 +58,9 @@ func (s *SourceStatus) BuildProof(digest ir.Hash) (*ir.Proof, *ir.Error) {
 	case digest != ir.Hash{} && digest != s.Digest:
 		return nil, ir.Errorf(ir.CodeUnknownMessage, "the source does not retain the digest %s under this ID", digest)
 	}
-	return &ir.Proof{Status: &ir.Status{ID: s.Header.ID, Verdict: s.Verdict, BySource: true}}, nil
+	status := &ir.Status{ID: s.Header.ID, Verdict: s.Verdict, BySource: true}
+	if current.GetLedger(status.ID.Source).HasRulesV5() { // A replica of an earlier release cannot sign the digest.
+		status.Digest = s.Digest
+	}
+	return &ir.Proof{Status: status}, nil
 }

@@ -91,7 +91,7 @@ func (s *simulation) checkCoveredProofs(l *ledgerState) {
 			continue
 		}
 		isPruned := false
-		report, err := s.verifyProof(l, func(state inspect.Gateway) (*ir.Proof, *ir.Error) {
+		report, err := s.verifyProof(l, d.message, func(state inspect.Gateway) (*ir.Proof, *ir.Error) {
 			page := state.LocateLog(inspect.LogHistory, 0, 0)
 			isPruned = page.First > page.GetOffset()+1 || state.GetDestinationStatus(d.message.id).Packet == nil
 			return state.BuildProof(d.message.id)

@@ -21,7 +21,7 @@ const (
 func (s *simulation) checkDecisionProofs(l *ledgerState) {
 	s.checkCoveredProofs(l)
 	for _, d := range drawPermutation(s, l.decided)[:min(len(l.decided), proofsPerLedger)] {
-		report, err := s.verifyProof(l, func(state inspect.Gateway) (*ir.Proof, *ir.Error) {
+		report, err := s.verifyProof(l, d.message, func(state inspect.Gateway) (*ir.Proof, *ir.Error) {
 			return state.BuildProof(d.message.id)
 		})
 		if err == nil && (report.ID != d.message.id || report.Outcome.Verdict != d.verdict) {
@@ -46,12 +46,12 @@ func (s *simulation) checkFinalOutcomes() {
 			continue
 		}
 		proofCounts[isConflict]++
-		report, err := s.verifyProof(destination, func(state inspect.Gateway) (*ir.Proof, *ir.Error) {
+		report, err := s.verifyProof(destination, m, func(state inspect.Gateway) (*ir.Proof, *ir.Error) {
 			return m.buildDestinationProof(state, s.Protocols)
 		})
 		s.checkProof(m, report, err)
 		if !m.savedIn.isLost {
-			report, err = s.verifyProof(source, m.buildSourceProof)
+			report, err = s.verifyProof(source, m, m.buildSourceProof)
 			s.checkProof(m, report, err)
 		}
 	}
@@ -74,7 +74,7 @@ func (m *messageRecord) buildSourceProof(state inspect.Gateway) (*ir.Proof, *ir.
 	if err != nil {
 		return nil, err
 	}
-	return status.BuildProof(ir.Hash{})
+	return status.BuildProof(state.GetRegistry(), ir.Hash{})
 }
 
 // checkProof judges the result of verifyProof. After an incident, a forged watermark may have released the
@@ -90,9 +90,9 @@ func (s *simulation) checkProof(m *messageRecord, report *verifier.Report, err e
 	}
 }
 
-// verifyProof builds and certifies a proof on a random replica of l, and verifies it from the manifest.
+// verifyProof builds and certifies a proof of m on a random replica of l, and verifies it from the manifest.
 func (s *simulation) verifyProof(
-	l *ledgerState, build func(inspect.Gateway) (*ir.Proof, *ir.Error),
+	l *ledgerState, m *messageRecord, build func(inspect.Gateway) (*ir.Proof, *ir.Error),
 ) (*verifier.Report, error) {
 	name := drawElement(s, l.replicas...)
 	proof, refusal := build(l.machines[name])
@@ -111,7 +111,11 @@ func (s *simulation) verifyProof(
 	if err := verifier.AttachRegistry(s.operator.registry, s.Protocols, proof); err != nil {
 		return nil, err
 	}
-	report, err := verifier.VerifyProof(s.Registry, s.Protocols, proof)
+	expected := verifier.Expectation{ID: s.operator.registry.FormatMessageID(m.id)}
+	if proof.Status != nil && proof.Status.Digest != (ir.Hash{}) {
+		expected.Digest = m.digest
+	}
+	report, err := verifier.VerifyMessageProof(s.Registry, s.Protocols, proof, expected)
 	if err == nil {
 		s.count("proof/" + string(report.Kind))
 	}

@@ -14,7 +14,6 @@ The README lists the bugs that have been shown. This page has the reasons for th
 | A dead archiver stops a ledger's decisions | The notes of ea271bc | The disk is finite, so the ledger must either stop or drop history that it has promised to the archive. `archive detach` lets the operator choose the second |
 | A follower with a stalled disk wins an election | A model tester (elections) | Raft asks for votes before its own is written. It now [hands over after 0.4 s](../bugs/consensus/stalled-follower-wins-election.md) |
 | A client with a slow clock cannot write after a restore | A model tester (the SDKs) | Not built: dating a first transaction by the ledger's time alone. It would change every producer's first validity and every key's date, and a leader of ea271bc does not refuse a date that is ahead, so a wrong estimate could repeat a write after a restore |
-| The source's proof fails `verify --digest` | A model tester (the clients) | The manual promises that proof while the destination is down, and its statement has no digest. Binding one needs a new proof format. No fix was tried |
 | A forged claim of a low height erases a true claim | A model tester (rollback detection) | A lower claim replaces the statement after 5 s, and is then obsolete by its height. No fix was tried. Left to try: retain the displaced claim until a checkpoint covers it |
 | A revocation after a skip hides a true claim, and a skip of two witnesses dismisses one | The same tester | Regressions of 0c10de3, which stays because one witness's dismissal disabled the evidence of all others. No fix was tried |
 | A dismissal covers the same block at another witness | The same tester | Statement hashes do not name a witness. No fix was tried |

@@ -2,6 +2,7 @@
 package proofcmd
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -21,20 +22,27 @@ const maxManifestSize = 64 << 20
 
 // NewCommands returns the verify command.
 func NewCommands(c *command.Context) []*cobra.Command {
-	var manifestPath string
+	var manifestPath, expectedID string
 	var expectedDigest *ir.Hash
 	verify := &cobra.Command{
 		Use:   "verify FILE",
 		Short: "Check a proof offline",
 		Long: "Check a proof from `hopgate proof`, in the JSON or the binary form. FILE may be - for standard input.\n" +
 			"The root of trust is --manifest, or else the network directory's manifest and revisions.\n" +
-			"Only the revisions show that keys were revoked or replaced, and --manifest reads none.",
+			"Only the revisions show that keys were revoked or replaced, and --manifest reads none.\n" +
+			"For a status proof, --digest needs --id. A proof of id_conflict that names a digest needs both.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, arguments []string) error {
-			return runVerify(c, arguments[0], manifestPath, *expectedDigest)
+			return runVerify(c, arguments[0], manifestPath, verifier.Expectation{ID: expectedID, Digest: *expectedDigest})
 		},
 	}
 	verify.Flags().StringVar(&manifestPath, "manifest", "", "the network's manifest.json")
+	verify.Flags().Func("id", "refuse a proof that is not of a message with this `ID`", func(text string) error {
+		if expectedID = strings.TrimSpace(text); expectedID == "" {
+			return errors.New("--id is empty, expected source/destination/application/sequence")
+		}
+		return nil
+	})
 	expectedDigest = command.AddDigestFlag(verify.Flags(), "refuse a proof that is not of the message with this `digest`")
 	return []*cobra.Command{verify}
 }
@@ -57,7 +65,7 @@ type invalidResult struct {
 	Error *ir.Error `json:"error"`
 }
 
-func runVerify(c *command.Context, proofPath, manifestPath string, expectedDigest ir.Hash) error {
+func runVerify(c *command.Context, proofPath, manifestPath string, expected verifier.Expectation) error {
 	trusted, err := loadRegistry(c, manifestPath)
 	if err != nil {
 		return err
@@ -71,10 +79,7 @@ func runVerify(c *command.Context, proofPath, manifestPath string, expectedDiges
 	}
 	var report *verifier.Report
 	if err == nil {
-		report, err = verifier.VerifyProof(trusted, standard.NewSet(), proof)
-	}
-	if err == nil && expectedDigest != (ir.Hash{}) && report.Digest != expectedDigest {
-		err = ir.Errorf(ir.CodeInvalidOutcome, "%s, expected the digest %s", describeDigest(report), expectedDigest)
+		report, err = verifier.VerifyMessageProof(trusted, standard.NewSet(), proof, expected)
 	}
 	if err == nil {
 		return printReport(c, report)
@@ -108,6 +113,8 @@ func loadRegistry(c *command.Context, manifestPath string) (*registry.Registry, 
 // describeDigest says which message under its ID a proof is about.
 func describeDigest(report *verifier.Report) string {
 	switch {
+	case report.Kind == verifier.KindStatus && report.Digest != ir.Hash{}:
+		return "it is of the message with both this ID and the digest " + report.Digest.String()
 	case report.BySource:
 		return "the proof binds no digest: it is of the message that the source saved under this ID"
 	case report.Digest == ir.Hash{}:

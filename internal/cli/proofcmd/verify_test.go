@@ -71,23 +71,32 @@ func TestVerifyRequiresTheExpectedDigest(t *testing.T) {
 		n.Check(err)
 		return proof
 	}
+	id := n.Registry.FormatMessageID(forgetest.NewMessage(1).Header.ID)
 	for name, test := range map[string]struct {
 		proof    *ir.Proof
+		id       string
 		digest   ir.Hash
 		expected string
 	}{
-		"journey":        {journey, digest, "valid journey proof"},
-		"other journey":  {journey, ir.Hash{1}, "invalid_outcome"},
-		"status":         {proveStatus(digest), digest, "valid status proof"},
-		"other status":   {proveStatus(ir.Hash{1}), digest, "invalid_outcome"},
-		"unbound status": {proveStatus(ir.Hash{}), digest, "invalid_outcome: the proof binds no digest"},
-		"zero digest":    {journey, ir.Hash{}, "--digest is zero"},
+		"journey":              {journey, "", digest, "valid journey proof"},
+		"other journey":        {journey, "", ir.Hash{1}, "invalid_outcome"},
+		"status":               {proveStatus(digest), id, digest, "valid status proof"},
+		"status without an ID": {proveStatus(digest), "", digest, "also give the ID"},
+		"status of another ID": {proveStatus(digest), id + "0", digest, "wrong_endpoint"},
+		"blank ID":             {journey, " ", digest, "--id is empty"},
+		"other status":         {proveStatus(ir.Hash{1}), id, digest, "invalid_outcome"},
+		"unbound status":       {proveStatus(ir.Hash{}), id, digest, "invalid_outcome: the proof binds no digest"},
+		"zero digest":          {journey, "", ir.Hash{}, "--digest is zero"},
 	} {
 		var output strings.Builder
 		context := command.Context{Directory: directory, Stdin: bytes.NewReader(test.proof.Encode()), Stdout: &output}
 		verify := proofcmd.NewCommands(&context)[0]
 		verify.SilenceErrors, verify.SilenceUsage = true, true
-		verify.SetArgs([]string{"-", "--digest", test.digest.String()})
+		arguments := []string{"-", "--digest", test.digest.String()}
+		if test.id != "" {
+			arguments = append(arguments, "--id", test.id)
+		}
+		verify.SetArgs(arguments)
 		if err := verify.Execute(); err != nil {
 			output.WriteString(err.Error())
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/forge"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
+	"github.com/fallowmere/hopgate/verifier"
 )
 
 // Case is a proof for the network's manifest, with the expected result of its verification.
@@ -18,6 +19,8 @@ type Case struct {
 	Input []byte
 	// Known are the signed revisions that the verifier has.
 	Known [][]byte
+	// Expected is the message that the verifier expects.
+	Expected verifier.Expectation
 	// Rule names the rule of docs/reference/specification.md that refuses the proof. Like Code, it is empty for a valid one.
 	Rule string
 	Code ir.Code
@@ -27,6 +30,12 @@ type Case struct {
 
 func newCase(rule, name string, code ir.Code, hop int, proof *ir.Proof) Case {
 	return Case{Name: name, Proof: proof, Input: proof.Encode(), Rule: rule, Code: code, Hop: hop}
+}
+
+// withExpectation returns the case for a verifier that expects id and digest.
+func (c Case) withExpectation(id string, digest ir.Hash) Case {
+	c.Expected = verifier.Expectation{ID: id, Digest: digest}
+	return c
 }
 
 func (n *Network) proveExecution(hopCount int) *ir.Proof {
@@ -59,7 +68,12 @@ func (n *Network) proveChanged(hopCount int, verdict ir.Verdict, delay ir.Durati
 	return n.Prove(n.Send(message), verdict, delay)
 }
 
-func setDigest(s *ir.Status) { s.Digest = ir.Hash{1} }
+// statusID is the ID of NewMessage(4), and statusDigest the digest that setDigest sets.
+const statusID = "a/e/inbox/7"
+
+var statusDigest = ir.Hash{1}
+
+func setDigest(s *ir.Status) { s.Digest = statusDigest }
 
 func setBySource(s *ir.Status) { s.BySource = true }
 
@@ -104,7 +118,9 @@ func ListValidCases(tb testing.TB) (cases []Case) {
 		m.Header.Extension = ir.HeaderExtension{ApplicationVersion: 1, Predecessor: 6, PredecessorDigest: ir.Hash{6}}
 	}))
 	add("status", n.proveStatus(ir.VerdictExecuted))
-	add("status_with_digest", n.proveStatus(ir.VerdictIDConflict, setDigest))
+	cases = append(cases, newCase("", "status_with_digest", "", 0, n.proveStatus(ir.VerdictIDConflict, setDigest)).
+		withExpectation(statusID, statusDigest))
+	add("status_by_source_with_digest", n.proveStatus(ir.VerdictExecuted, setBySource, setDigest))
 	add("status_by_source", n.proveStatus(ir.VerdictExecuted, setBySource))
 
 	traversal := n.Send(NewMessage(1))
@@ -171,7 +187,8 @@ func ListInvalidCases(tb testing.TB) []Case {
 	return slices.Concat(
 		listAttestationCases(tb), listRevisionCases(tb), listRecordCases(tb), listExcerptCases(tb), listForkCases(tb),
 		listAttemptCases(n), listHopCases(n), listPolicyCases(n), listOutcomeCases(n), listVerdictCases(n),
-		listStatusCases(n), listJSONCases(n), listAttackCases(n, "", catalogAttacks), listLinkCases(tb),
+		listStatusCases(n), listExpectationCases(n),
+		listJSONCases(n), listAttackCases(n, "", catalogAttacks), listLinkCases(tb),
 	)
 }
 

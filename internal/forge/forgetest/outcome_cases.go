@@ -112,7 +112,27 @@ func listStatusCases(n *Network) []Case {
 			editProof(prove(setDigest), func(p *ir.Proof) { p.Status.Digest[1]++ })),
 		newCase("S3", "source_status_by_destination", ir.CodeInvalidSignature, 0,
 			editProof(prove(setBySource), n.setSigner(5))),
+		newCase("S3", "source_status_with_added_digest", ir.CodeInvalidSignature, 0,
+			editProof(prove(setBySource), func(p *ir.Proof) { setDigest(p.Status) })),
 		newCase("S3", "destination_status_by_source", ir.CodeInvalidSignature, 0,
 			editProof(prove(setDigest), n.setSigner(1))),
+	}
+}
+
+func listExpectationCases(n *Network) []Case {
+	conflict, expiry := n.proveStatus(ir.VerdictIDConflict, setDigest), n.proveStatus(ir.VerdictExpired, setDigest)
+	return []Case{
+		newCase("M1", "conflict_under_other_id", ir.CodeWrongEndpoint, 0, conflict).
+			withExpectation("a/e/inbox/8", statusDigest),
+		newCase("M2", "conflict_of_other_digest", ir.CodeInvalidOutcome, 0, conflict).withExpectation(statusID, ir.Hash{2}),
+		newCase("M2", "journey_of_other_digest", ir.CodeInvalidOutcome, 0, n.proveExecution(1)).withExpectation("", statusDigest),
+		newCase("M2", "status_without_digest", ir.CodeInvalidOutcome, 0, n.proveStatus(ir.VerdictExpired)).
+			withExpectation(statusID, statusDigest),
+		newCase("M3", "conflict_for_digest_alone", ir.CodeInvalidOutcome, 0, conflict).withExpectation("", statusDigest),
+		newCase("M3", "status_for_digest_alone", ir.CodeInvalidOutcome, 0, expiry).withExpectation("", statusDigest),
+		newCase("M4", "conflict_without_expectation", ir.CodeInvalidOutcome, 0, conflict),
+		newCase("M4", "conflict_for_id_alone", ir.CodeInvalidOutcome, 0, conflict).withExpectation(statusID, ir.Hash{}),
+		newCase("M4", "source_conflict_without_expectation", ir.CodeInvalidOutcome, 0,
+			n.proveStatus(ir.VerdictIDConflict, setBySource, setDigest)),
 	}
 }

@@ -68,7 +68,11 @@ func (s *Source) describeUnsettled(stream *outStream, group group, sequence uint
 // IsSettlementTrue reports whether the settled messages prove claimed, which is a source's status.
 func (s *Source) IsSettlementTrue(claimed ir.Status) bool {
 	stream, sequence := s.outStreams.Get(claimed.ID.Stream), claimed.ID.Sequence
-	return stream != nil && stream.Settled.Get(sequence) == claimed.Verdict && !stream.Resolved.Contains(sequence)
+	if stream == nil || stream.Settled.Get(sequence) != claimed.Verdict || stream.Resolved.Contains(sequence) {
+		return false
+	}
+	digest, _ := s.findSentDigest(stream, sequence)
+	return claimed.Digest == ir.Hash{} || claimed.Digest == digest
 }
 
 func (s *Source) describeStream(stream *outStream) inspect.Stream {

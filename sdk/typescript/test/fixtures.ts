@@ -1,6 +1,6 @@
 import { readFileSync } from "node:fs";
 import { fileURLToPath } from "node:url";
-import type { Registry } from "../src/verifier/index.js";
+import type { Expectation, Registry } from "../src/verifier/index.js";
 
 /** The repository's root, relative to the compiled tests. */
 const REPOSITORY_DIRECTORY = fileURLToPath(new URL("../../../../", import.meta.url));
@@ -13,6 +13,7 @@ export interface Vector {
   text?: string;
   /** The signed revisions that the verifier knows, in base64. */
   known?: string[];
+  expected?: Expectation;
   valid: boolean;
   rule?: string;
   code?: string;

@@ -21,18 +21,18 @@ for (const directory of [".", "version1"])
       const binary = getVectorInput(vector);
       if (!vector.valid) {
         const known = applyKnownRevisions(genesis, vector.known);
-        assert.throws(() => verifyProof(known, binary), { code: vector.code, hop: vector.hop ?? 0 });
+        assert.throws(() => verifyProof(known, binary, vector.expected), { code: vector.code, hop: vector.hop ?? 0 });
         return;
       }
       const text = readVectorFile(`${directory}/json/${vector.name}.json`).toString();
       const document = JSON.parse(text) as { kind: string; message: { id: string }; outcome: { status: string; verdict: string } };
-      const report = verifyProof(genesis, new Uint8Array(binary));
+      const report = verifyProof(genesis, new Uint8Array(binary), vector.expected);
       assert.deepEqual(
         [report.kind, report.id, report.status, report.verdict],
         [document.kind, document.message.id, document.outcome.status, document.outcome.verdict],
       );
-      assert.deepEqual(verifyProof(genesis, text), report);
-      assert.deepEqual(verifyProof(genesis, `\uFEFF\r\n${text.replaceAll("\n", "\r\n")}`), report);
+      assert.deepEqual(verifyProof(genesis, text, vector.expected), report);
+      assert.deepEqual(verifyProof(genesis, `\uFEFF\r\n${text.replaceAll("\n", "\r\n")}`, vector.expected), report);
     });
   }
 

@@ -92,7 +92,9 @@ func TestForgedFutureIDsFailWithConflictUntilTheStreamIsAdvanced(t *testing.T) {
 
 	const send = "send --from a --to b --payload genuine --wait --ordered --channel "
 	expectCommandResult(t, network, send+"first", 1, "failed", "id_conflict")
-	expectProvenVerdict(t, network, "a/b/inbox/1", `"id_conflict"`)
+	verify := "verify " + testnet.WriteFile(t, "proof.json", network.MustRun("proof", "a/b/inbox/1"))
+	digest := testnet.RunJSON[client.Status](network, "status", "a/b/inbox/1")[0].Digest
+	expectCommandResult(t, network, verify+" --id a/b/inbox/1 --digest "+digest, 0, "id_conflict")
 	waitForCommandOutput(t, network, "health", "hopgate stream advance --from a --to b --app inbox")
 	expectCommandResult(t, network, "health --strict", 1, "id_conflict")
 	expectCommandResult(t, network, "messages --failed --ledger a --to b", 0, "a/b/inbox/1 ", "id_conflict")

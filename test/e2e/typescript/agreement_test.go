@@ -105,7 +105,9 @@ func isAgreement(encoded []byte, expected, actual string) bool {
 
 func checkShard(t *testing.T, shard uint64) {
 	invalid := slices.DeleteFunc(forgetest.ListInvalidCases(t), func(c forgetest.Case) bool { return c.Proof == nil })
-	g := generator{mutator{rand.New(rand.NewPCG(*seed, shard))}, forgetest.New(t), forgetest.ListValidCases(t), invalid}
+	// Both verifiers run without an expectation here, so a case that needs one is among the invalid ones.
+	valid := slices.DeleteFunc(forgetest.ListValidCases(t), func(c forgetest.Case) bool { return c.Expected != verifier.Expectation{} })
+	g := generator{mutator{rand.New(rand.NewPCG(*seed, shard))}, forgetest.New(t), valid, invalid}
 	var input bytes.Buffer
 	proofs := make([][]byte, proofCount/shardCount)
 	for index := range proofs {

@@ -13,6 +13,7 @@ const (
 	goChain       = "verifier/chain.go"
 	goContents    = "verifier/proof_contents.go"
 	goExcerpt     = "registry/excerpt.go"
+	goExpectation = "verifier/expectation.go"
 	goParse       = "proofjson/parse.go"
 	goProof       = "verifier/proof.go"
 	goRevision    = "registry/revision.go"
@@ -22,6 +23,7 @@ const (
 	jsChain       = jsDirectory + "chain.js"
 	jsCheckpoint  = jsDirectory + "checkpoint.js"
 	jsDocument    = jsDirectory + "document.js"
+	jsExpectation = jsDirectory + "expectation.js"
 	jsProof       = jsDirectory + "proof.js"
 	jsRegistry    = jsDirectory + "registry.js"
 	jsRevisions   = jsDirectory + "revisions.js"
@@ -269,6 +271,14 @@ var proofRemovals = []removal{
 		forceFalse(goProof, "id.Sequence == 0"), forceTrue(jsVerify, "id.sequence !==")),
 	newRemoval("status_with_other_digest",
 		forceFalse(goProof, "certified.Err != nil"), forceTrue(jsVerify, "checkAttestations([certificate], 0)")),
+	newRemoval("conflict_under_other_id",
+		forceFalse(goExpectation, `e.ID != "" &&`), forceTrue(jsExpectation, "id === subject.id")),
+	newRemoval("conflict_of_other_digest",
+		forceFalse(goExpectation, "contents.Digest != e.Digest"), forceTrue(jsExpectation, "digest.toLowerCase()")),
+	newRemoval("status_for_digest_alone",
+		forceFalse(goExpectation, `e.ID == "" &&`), forceTrue(jsExpectation, `subject.kind !== "status"`)),
+	newRemoval("conflict_without_expectation",
+		forceFalse(goExpectation, "!hasDigest &&"), forceTrue(jsExpectation, `subject.verdict !== "id_conflict"`)),
 }
 
 var jsonRemovals = []removal{

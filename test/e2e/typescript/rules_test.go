@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"github.com/fallowmere/hopgate/internal/sim/mutation"
+	"github.com/fallowmere/hopgate/verifier"
 )
 
 var removesRules = flag.Bool("rules", false, "remove each rule from both verifiers; needs a compiled sdk/typescript")
@@ -24,8 +25,9 @@ type vector struct {
 	Name, Rule, Code, Text string
 	Hop                    int
 	// Binary and Known are in base64.
-	Binary string
-	Known  []string
+	Binary   string
+	Known    []string
+	Expected verifier.Expectation
 }
 
 func requireNoError(t *testing.T, err error) {
@@ -115,7 +117,9 @@ func runTypeScriptWithout(t *testing.T, removed removal, tested vector) string {
 		requireNoError(t, os.WriteFile(path, []byte(source), 0o600))
 	}
 	proof := cmp.Or(tested.Binary, base64.StdEncoding.EncodeToString([]byte(tested.Text)))
-	input := strings.NewReader(strings.Join(append([]string{proof}, tested.Known...), " "))
+	expected, err := json.Marshal(tested.Expected)
+	requireNoError(t, err)
+	input := strings.NewReader(strings.Join(append([]string{proof}, tested.Known...), " ") + "\t" + string(expected))
 	result, _, _ := strings.Cut(string(runNode(t, filepath.Join(root, compiled, "test/verify-lines.js"), input)), "\t")
 	return result
 }

@@ -1,6 +1,7 @@
 import { randomInt } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import { checkRule, HopgateError, quoteText } from "../verifier/errors.js";
+import { decodeProof } from "../verifier/proof.js";
 import type { Ledger } from "../verifier/records.js";
 import type { Registry } from "../verifier/registry.js";
 import { type Report, verifyProof } from "../verifier/verify.js";
@@ -634,11 +635,9 @@ export class Client {
   async getProof(id: string, options: MessageOptions = {}): Promise<{ proof: Uint8Array; report: Report }> {
     const query = this.#sentDigests.createQuery(id, options);
     const proof = decodeBytes((await this.#readProof(query)).proof);
-    const report = verifyProof(this.#registry, proof);
-    checkRule(report.id === id, "wrong_endpoint", `the proof is of message ${report.id}, expected ${id}`);
-    const isSameDigest = report.digest === undefined || report.digest === (query.digest ?? report.digest);
-    checkRule(isSameDigest, "invalid_outcome", `the proof is of another message with the ID ${id}`);
-    return { proof, report };
+    const decoded = decodeProof(proof);
+    const isUnbound = decoded.kind === "status" && decoded.digest === undefined;
+    return { proof, report: verifyProof(this.#registry, proof, { id, digest: isUnbound ? undefined : query.digest }) };
   }
 
   /** Yields each inbox entry with a cursor above `after` once and in order, across failovers and outages, until `signal` aborts. */

@@ -133,9 +133,9 @@ function rebuildExtension({ extension }: JourneyDocument["message"]): HeaderExte
 /** Returns the binary form of a status proof from its kind up to its tail. */
 function rebuildStatus(id: MessageId, { message, outcome }: StatusDocument): Uint8Array {
   const [digest, bySource] = [message.digest === undefined ? undefined : hexToBytes(message.digest), outcome.by_source !== undefined];
-  checkRule(!bySource || (outcome.by_source && !digest), "malformed", "outcome.by_source must be true, and excludes message.digest");
-  const destinationKind = digest ? "bound_status" : "status";
-  const writer = new Writer().writeEnum(PROOF_KINDS, bySource ? "source_status" : destinationKind);
+  checkRule(!bySource || outcome.by_source, "malformed", "outcome.by_source must be true");
+  const [sourceKind, destinationKind] = digest ? (["bound_source_status", "bound_status"] as const) : (["source_status", "status"] as const);
+  const writer = new Writer().writeEnum(PROOF_KINDS, bySource ? sourceKind : destinationKind);
   return writer.writeRaw(encodeStatus({ id, verdict: outcome.verdict, digest, bySource })).finish();
 }
 

@@ -72,8 +72,8 @@ export function hashCheckpoint(network: Uint8Array, position: Position, root: Ui
 }
 
 export function hashStatus(network: Uint8Array, status: Status): Uint8Array {
-  const destinationKind = status.digest ? 0x05 : 0x03;
-  return hashTagged(0x09, network, Uint8Array.of(status.bySource ? 0x06 : destinationKind), encodeStatus(status));
+  const [sourceKind, destinationKind] = status.digest ? [0x08, 0x05] : [0x06, 0x03];
+  return hashTagged(0x09, network, Uint8Array.of(status.bySource ? sourceKind : destinationKind), encodeStatus(status));
 }
 
 export function hashRole(subject: Uint8Array, role: string): Uint8Array {

@@ -27,7 +27,7 @@ import {
 import type { RegistryView } from "./view.js";
 import { decodeExactly, type Reader } from "./wire.js";
 
-export const PROOF_KINDS = ["journey", "status", "bound_status", "source_status"] as const;
+export const PROOF_KINDS = ["journey", "status", "bound_status", "source_status", "bound_source_status"] as const;
 
 interface Tail {
   version: number;
@@ -77,9 +77,9 @@ function readTail(reader: Reader, version: number): Tail {
 
 function readStatus(reader: Reader, kind: (typeof PROOF_KINDS)[number]): Status {
   const [id, verdict] = [readMessageId(reader), reader.readEnum(kind === "status" ? DECIDED_VERDICTS : VERDICTS)];
-  const digest = kind === "bound_status" ? reader.readRaw(32) : undefined;
+  const digest = kind === "bound_status" || kind === "bound_source_status" ? reader.readRaw(32) : undefined;
   checkRule(!digest || digest.some(Boolean), "malformed", "message digest is zero");
-  return { id, verdict, digest, bySource: kind === "source_status" };
+  return { id, verdict, digest, bySource: kind === "source_status" || kind === "bound_source_status" };
 }
 
 /** Applies rule P1. */

@@ -4,6 +4,7 @@ import { type Attestation, checkAttestations, isEpochActive } from "./attestatio
 import { checkChain } from "./chain.js";
 import { isJsonForm, parseJsonProof } from "./document.js";
 import { checkRule } from "./errors.js";
+import { checkExpectation, type Expectation } from "./expectation.js";
 import { hashStatus } from "./hashes.js";
 import { isWellFormed } from "./json.js";
 import { decodeProof, getDecidingRegistry, type Journey, type JourneyProof, openJourney, type StatusProof } from "./proof.js";
@@ -17,7 +18,7 @@ const MAX_PROOF_SIZE = 64 * 2 ** 20;
 
 /** What every valid proof shows. */
 export interface ReportBase {
-  /** `source/destination/application/sequence`. Compare it with the ID that you expect. */
+  /** `source/destination/application/sequence`. */
   id: string;
   status: "executed" | "failed";
   verdict: Verdict;
@@ -28,7 +29,7 @@ export interface ReportBase {
 /** A status proof shows only that a ledger's validators certify the verdict. */
 export interface StatusReport extends ReportBase {
   kind: "status";
-  /** The message's digest in hexadecimal, if the proof binds one. */
+  /** The message's digest in hexadecimal, if the proof binds one. It identifies a message only together with `id`. */
   digest: string | undefined;
   /** Whether the source certifies the verdict, and not the destination. */
   bySource: boolean;
@@ -168,8 +169,9 @@ function verifyStatus(proof: StatusProof, last: RegistryView, known: Registry): 
 /**
  * Verifies a proof in the binary or the JSON form, offline, and returns what it shows. It throws a HopgateError for an invalid proof.
  * If `known` has revisions, a proof that contradicts them is refused, and one whose keys they revoke has warnings.
+ * The proof must be of the `expected` message. For a status proof `digest` needs `id`, and an `id_conflict` that names a digest needs both.
  */
-export function verifyProof(known: Registry, input: Uint8Array | string): Report {
+export function verifyProof(known: Registry, input: Uint8Array | string, expected: Expectation = {}): Report {
   checkRule(typeof input !== "string" || isWellFormed(input), "malformed", "proof has a surrogate without its pair");
   const bytes = typeof input === "string" ? encodeText(input) : input;
   checkRule(bytes.length <= MAX_PROOF_SIZE, "too_large", `proof has ${bytes.length} bytes, the limit is ${MAX_PROOF_SIZE}`);
@@ -180,6 +182,9 @@ export function verifyProof(known: Registry, input: Uint8Array | string): Report
     parsed && known.revision === 0
       ? parsed.registries
       : openRevisions(known, proof.version, proof.revisions, proof.kind === "journey" ? proof.revision : 0n);
-  if (proof.kind === "status") return verifyStatus(proof, registries.last, known);
-  return verifyJourney(proof, getDecidingRegistry(registries, proof), registries.last, known);
+  const { last } = registries;
+  const report =
+    proof.kind === "status" ? verifyStatus(proof, last, known) : verifyJourney(proof, getDecidingRegistry(registries, proof), last, known);
+  checkExpectation(report, expected);
+  return report;
 }

@@ -31,7 +31,15 @@ export function showVerify({ root, signal }: Page): void {
   const file = createElement("input", { type: "file", class: "visually-hidden" });
   const upload = createElement("label", "upload", "Upload a JSON or binary proof", file);
   const actions = createElement("div", "actions", createElement("button", "primary", "Verify"), upload);
-  const form = createElement("form", "proof-form", text, actions);
+  const expectedId = createElement("input", { name: "id", type: "search", spellcheck: "false" });
+  const expectedDigest = createElement("input", { name: "digest", type: "search", spellcheck: "false" });
+  const expectation = createElement(
+    "div",
+    "filters",
+    createElement("label", "", "ID that the send returned", expectedId),
+    createElement("label", "", "Digest that the send returned", expectedDigest),
+  );
+  const form = createElement("form", "proof-form", text, expectation, actions);
   const output = createElement("div", { class: "stack", "aria-live": "polite" });
   // Only the verification of the latest input is shown, under that input's description.
   let latest: Resource<Verification> | undefined;
@@ -43,7 +51,8 @@ export function showVerify({ root, signal }: Page): void {
     };
     render();
     try {
-      resource.value = await fetchJson<Verification>(buildUrl("api/verify"), signal, body);
+      const url = buildUrl("api/verify", { id: expectedId.value.trim(), digest: expectedDigest.value.trim() });
+      resource.value = await fetchJson<Verification>(url, signal, body);
     } catch (error) {
       resource.error = convertError(error);
     }
@@ -57,7 +66,7 @@ export function showVerify({ root, signal }: Page): void {
     event.preventDefault();
     void verifyProof(text.value, "the text above");
   });
-  text.addEventListener("input", clearVerdict);
+  for (const field of [text, expectedId, expectedDigest]) field.addEventListener("input", clearVerdict);
   file.addEventListener("click", clearVerdict);
   file.addEventListener("change", () => {
     const chosen = file.files?.[0];

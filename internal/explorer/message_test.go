@@ -1,0 +1,41 @@
+package explorer
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/internal/testnet"
+)
+
+func TestUploadedProofMustBeOfTheExpectedMessage(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Options{Topology: testnet.PairTopology})
+	handler := openHandler(t, network)
+	sent := testnet.RunJSON[client.Status](network, "send", "--from", "alpha", "--to", "beta", "--payload", "hello", "--wait")[0]
+	otherDigest := strings.Repeat("ab", 32)
+	journey, conflict := network.MustRun("proof", sent.ID), network.MustRun("proof", sent.ID, "--digest", otherDigest)
+	for _, test := range []struct{ method, path, proof, expectedVerdict string }{
+		{"POST", "verify", journey, "executed"},
+		{"POST", "verify?digest=" + sent.Digest, journey, "executed"},
+		{"POST", "verify?digest=" + otherDigest, journey, ""},
+		{"POST", "verify?id=alpha/beta/inbox/2", journey, ""},
+		{"POST", "verify", conflict, ""},
+		{"POST", "verify?id=" + sent.ID, conflict, ""},
+		{"POST", "verify?digest=" + otherDigest, conflict, ""},
+		{"POST", "verify?id=" + sent.ID + "&digest=" + sent.Digest, conflict, ""},
+		{"POST", "verify?id=" + sent.ID + "&digest=" + otherDigest, conflict, "id_conflict"},
+		{"GET", "evidence?id=" + sent.ID, "", "executed"},
+		{"GET", "evidence?id=" + sent.ID + "&digest=" + otherDigest, "", "id_conflict"},
+	} {
+		response := httptest.NewRecorder()
+		handler.ServeHTTP(response, httptest.NewRequest(test.method, "http://localhost/api/"+test.path, strings.NewReader(test.proof)))
+		var result struct{ Verdict string }
+		if err := json.Unmarshal(response.Body.Bytes(), &result); err != nil || response.Code != http.StatusOK || result.Verdict != test.expectedVerdict {
+			t.Errorf("%s: got %d %s, expected the verdict %q", test.path, response.Code, response.Body, test.expectedVerdict)
+		}
+	}
+}
