@@ -17,13 +17,18 @@ const (
 
 func (t *Table) saveKeyRecord(p *producer, validUntil ir.Time, operationsHash ir.Hash, result ir.OperationResult) {
 	response := (&ir.Response{Results: []ir.OperationResult{result}}).Encode()
+	if p.isKnown {
+		t.removeRefusal(p)
+	}
 	p.expiresAt = uint64(validUntil.Add(ir.ProducerRetention))
 	record := append(wire.AppendUint(append(t.block.Record[:0], keyRecordMarker), p.expiresAt), operationsHash[:]...)
 	t.block.Record = append(record, response...)
 	t.block.Store.Set(persist.AddPrefix(persist.PrefixProducer, p.key), t.block.Record)
-	t.shares.Producers.Add(p.sender, 1)
 	t.shares.Responses.Add(p.sender, uint64(responseOverhead+len(response)))
-	t.registerProducer(p)
+	if !p.isKnown {
+		t.shares.Producers.Add(p.sender, 1)
+		t.registerProducer(p)
+	}
 }
 
 func (p *producer) decodeKeyRecord(stored []byte) {
@@ -43,8 +48,8 @@ func EstimateKeyWork(operations []ir.Operation) (work int) {
 	return work
 }
 
-// DeduplicateKeys returns run, except that a send with a key runs only if the ledger has no record of that key. hashes
-// has the result of ir.Send.HashWithoutKey at the index of each such send.
+// DeduplicateKeys returns run, except that a send with a key runs only if the ledger has no record of that key, or
+// isRetryOfRefusal holds. hashes has the result of ir.Send.HashWithoutKey at the index of each such send.
 func (t *Table) DeduplicateKeys(outer *ir.ClientTransaction, hashes []ir.Hash, run RunOperation) RunOperation {
 	t.extendFilter(len(hashes))
 	return func(index int) ir.OperationResult {
@@ -63,11 +68,13 @@ func (t *Table) DeduplicateKeys(outer *ir.ClientTransaction, hashes []ir.Hash, r
 			if err != nil {
 				return ir.OperationResult{Err: err}
 			}
-			result := decodeResults(encoded)[0]
-			if result.Err != nil && result.Err.Code == ir.CodeRateLimited {
-				result.Err.Detail = ir.StoredPrefix + result.Err.Detail
+			if !t.isRetryOfRefusal(&p, &own) {
+				result := decodeResults(encoded)[0]
+				if result.Err != nil && result.Err.Code == ir.CodeRateLimited {
+					result.Err.Detail = ir.StoredPrefix + result.Err.Detail
+				}
+				return result
 			}
-			return result
 		}
 		if err := t.checkNewKey(&p, &own); err != nil {
 			return ir.OperationResult{Err: err}
@@ -85,10 +92,10 @@ func (t *Table) checkNewKey(p *producer, own *ir.ClientTransaction) *ir.Error {
 	if err := t.CheckIncarnation(own, t.block.Time); err != nil {
 		return err
 	}
-	if err := CheckTransaction(own, p.last, t.block.Time); err != nil {
+	if err := CheckTransaction(own, 0, t.block.Time); err != nil {
 		return err
 	}
-	return t.checkProducerShares(p)
+	return t.checkProducerShares(p, keyReserveCount)
 }
 
 func decodeResults(encoded []byte) []ir.OperationResult {

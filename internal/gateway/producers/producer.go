@@ -99,17 +99,22 @@ func (t *Table) applyClientTransaction(
 ) ([]byte, *ir.Error) {
 	key := EncodeKey(transaction)
 	p := t.loadProducer(key, transaction)
-	if err := CheckTransaction(transaction, p.last, t.block.Time); err != nil {
+	last := t.getLastSequence(&p, transaction)
+	if err := CheckTransaction(transaction, last, t.block.Time); err != nil {
 		return nil, err
 	}
+	isRetry := last < p.last
 	if transaction.Sequence <= p.last {
-		return t.loadResponse(&p, transaction.Sequence, operationsHash)
+		if response, err := t.loadResponse(&p, transaction.Sequence, operationsHash); err != nil || !isRetry {
+			return response, err
+		}
+		t.removeRefusal(&p)
 	}
 	if p.keyResponse != nil { // A client may continue the producer of a key like any other.
 		t.block.Store.Set(getResponseKey(key, p.last), p.keyResponse)
 	}
 	t.releaseResponses(&p, transaction.Acknowledged)
-	if err := t.checkProducerShares(&p); err != nil {
+	if err := t.checkProducerShares(&p, getReserveCount(transaction)); err != nil && !isRetry {
 		if p.isKnown {
 			t.saveProducer(&p)
 		}
@@ -140,18 +145,25 @@ func (t *Table) registerProducer(p *producer) {
 	t.expiries.Append(append(persist.EncodeFields(p.expiresAt), p.key...))
 }
 
-// checkProducerShares says whether the sender's shares have room for p and for another response.
-func (t *Table) checkProducerShares(p *producer) *ir.Error {
+// checkProducerShares says whether the sender's shares have room for p and for another response, and for reserveCount
+// reserves if p is new.
+func (t *Table) checkProducerShares(p *producer, reserveCount uint64) *ir.Error {
 	shares := t.shares
+	if p.isKnown || !t.block.HasRulesV5() {
+		reserveCount = 0
+	}
 	switch count := shares.Producers.Used.Get(p.sender); {
 	case !p.isKnown && t.state.ProducerCount >= MaxProducers:
 		return ir.Errorf(ir.CodeBacklogFull,
 			"the ledger remembers %d producers already; send through an existing one", MaxProducers)
+	case reserveCount > 0 && !share.Allows(MaxProducers, t.state.ProducerCount, count, 1+reserveCount*(MaxProducers/reserveDivisor)):
+		return ir.Errorf(ir.CodeBacklogFull, "client %q has %d idempotency keys and producers, which is its share; each expires "+
+			"after 24 to 72 hours, and until then send through a Producer or `send --batch` without new keys", p.sender, count)
 	case !p.isKnown && !share.Allows(MaxProducers, t.state.ProducerCount, count, 1):
 		return ir.Errorf(ir.CodeBacklogFull,
 			"client %q has %d producers and idempotency keys, which is its share; send through an existing producer",
 			p.sender, count)
-	case !shares.Responses.Allows(p.sender, responseOverhead, MaxResponseBytes):
+	case !shares.Responses.Allows(p.sender, responseOverhead+reserveCount*(MaxResponseBytes/reserveDivisor), MaxResponseBytes):
 		return ir.Errorf(ir.CodeBacklogFull,
 			"client %q has %d bytes of stored responses, which is its share; acknowledge them or let them expire",
 			p.sender, shares.Responses.Used.Get(p.sender))
