@@ -36,11 +36,15 @@ func (p *Producer) withChannel(accessed *operation, access func()) {
 	}
 }
 
-// admitOperation reports whether queued may enter a transaction now, and if so records that it does.
-func (p *Producer) admitOperation(queued *operation) bool {
+// admitOperation reports whether queued may enter batch now, and if so records that it does. batch is nil for the first
+// operation of a transaction. It is the only way into a transaction, so the order of a channel depends on no retry path:
+// one that misplaces a message can only delay the later ones.
+func (p *Producer) admitOperation(queued *operation, batch *transaction) bool {
 	isAdmitted := true
 	p.withChannel(queued, func() {
-		if isAdmitted, _ = queued.message.Admit(); isAdmitted {
+		if isAdmitted, _ = queued.message.Admit(); isAdmitted && !p.followsPredecessor(queued, batch) {
+			isAdmitted = false
+		} else if isAdmitted {
 			// Rules version 4 has both scopes and fences for every refusal. Version 3 fences only transient ones.
 			queued.message.Transmit(p.ledgerScope.isSet)
 		} else {
@@ -48,6 +52,18 @@ func (p *Producer) admitOperation(queued *operation) bool {
 		}
 	})
 	return isAdmitted
+}
+
+// followsPredecessor reports whether the ledger can save queued, in batch, only after the previous message of its channel.
+// If that one has an error as its result, the state of the channel decides instead.
+func (p *Producer) followsPredecessor(queued *operation, batch *transaction) bool {
+	index := queued.message.GetPredecessorIndex()
+	if index == 0 {
+		return true
+	}
+	predecessor := p.unreported[len(p.unreported)-1-int(p.acceptedCount-index)]
+	ahead := predecessor.transaction
+	return predecessor.isFinal || ahead != nil && (ahead == batch || p.window.containsTransaction(ahead) && !p.window.hasFence)
 }
 
 // failQueuedOperations removes the queued messages for which their channel has an error, if it has one for the first.
@@ -90,13 +106,15 @@ func (p *Producer) recordAnswer(answered *transaction) {
 		result, err := selectResult(answered.results, index, nil)
 		key, isOrdered := getChannelKey(p.ledger, final.value)
 		t.hasLinkShareRefusal = t.hasLinkShareRefusal || result.Err.IsLinkShareRefusal()
+		if p.options.keepsChannelOrder && (result.Err.IsLinkShareRefusal() ||
+			isOrdered && err != nil && (!p.options.ContinueAfterRefusal || result.Err.Code == ir.CodeRateLimited)) {
+			p.window.hasFence = true
+		}
 		switch {
 		case !p.options.keepsChannelOrder:
 		case ir.GetCode(err) == ir.CodeRateLimited && !isStoredRefusal(result.Err) && (isOrdered || t.hasLinkShareRefusal):
 			t.addRefused(key, final, result.Err)
 			continue
-		case isOrdered && err != nil:
-			t.isDraining = !p.options.ContinueAfterRefusal
 		case isOrdered && err == nil && t.channels[key]:
 			// Only with ContinueAfterRefusal and without fences. A repeat of the refused messages would reverse the order.
 			for _, refused := range t.takeRefused() {
@@ -140,8 +158,8 @@ func (p *Producer) recordResendProgress() {
 		resentAt, _ := stored.(time.Time)
 		// A refusal may be outdated for first, which then needs the next answer.
 		for _, progressAt := range []time.Time{resentAt, first.channel.refusedAt} {
-			if first.channel.IsRecovering() && progressAt.After(p.progressAt) {
-				p.progressAt = progressAt
+			if first.channel.IsRecovering() {
+				p.recordProgress(progressAt)
 			}
 		}
 	})

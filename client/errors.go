@@ -14,6 +14,10 @@ import (
 // final answer. The write may have been saved. Repeat it only with an idempotency key.
 var ErrUnknownFate = errors.New("fate unknown: the write may have been saved")
 
+// ErrEarlierWriteUnknown matches, with errors.Is, the error of a write that had no effect, but whose idempotency key may
+// have been used before: only the result that the ledger stores for a key excludes that. Repeat it with the same key.
+var ErrEarlierWriteUnknown = errors.New("fate unknown: an earlier write with its idempotency key, if there was one, may have been saved")
+
 func newUnknownFateError(cause error) error { return fmt.Errorf("%w: %w", ErrUnknownFate, cause) }
 
 var errClosed = ir.Errorf(ir.CodeUnavailable, "the client or its producer is closed")

@@ -99,5 +99,5 @@ func (c *Client) recordKeyedResult(write keyedWrite, origin keyOrigin, result ir
 	case origin.isNew:
 		return err
 	}
-	return fmt.Errorf("%w (an earlier write with its idempotency key, if there was one, may have been saved)", err)
+	return fmt.Errorf("%w (%w)", err, ErrEarlierWriteUnknown)
 }

@@ -235,3 +235,27 @@ func TestProducerMergesTransactionsThatALateLeaderHasRefused(t *testing.T) {
 		}
 	})
 }
+
+// The answer to m1 arrives during the wait that the refusal of m2 has started.
+func TestEarlierAnswerDoesNotShortenTheWaitForARateLimit(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		var isRefused bool
+		ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
+			switch {
+			case getFirstPayload(transaction) == "m1":
+				return fault{defersAnswer: true}
+			case !isRefused:
+				isRefused = true
+				return fault{refusal: ir.CodeRateLimited, retryAfterMs: 2000, retryRate: 100}
+			}
+			return fault{}
+		})
+		producer := newProducer(t, sdk, client.ProducerOptions{StallTimeout: time.Second})
+		for _, payload := range []string{"m1", "m2"} {
+			mustSucceed(t, producer.Send(t.Context(), newOrderedMessage(payload, ""), func(ir.MessageID, error) {}))
+			time.Sleep(100 * time.Millisecond)
+		}
+		mustSucceed(t, producer.Close(t.Context()))
+		expectPayloads(t, ledger, "m1", "m2")
+	})
+}

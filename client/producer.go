@@ -58,6 +58,8 @@ type operation struct {
 	// channel and message are set for an ordered message of a producer with keepsChannelOrder.
 	channel *channelEntry
 	message ordering.Message
+	// transaction is the last one that the operation has entered, or nil.
+	transaction *transaction
 	// pendingGroup is the result of pendingSends.addSend in Producer.Send, or nil.
 	pendingGroup *sync.WaitGroup
 	// acceptedAt is set with RefuseWhenOverloaded.

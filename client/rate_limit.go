@@ -29,9 +29,6 @@ type throttle struct {
 	destinations map[ir.LedgerID]bool
 	// nextBatchAt is when the rate allows another transaction.
 	nextBatchAt time.Time
-	// isDraining is set from a refusal that stops a channel until the window is empty. A new transaction would
-	// acknowledge that refusal, and so end a fence that may cover other channels too.
-	isDraining bool
 	// hasLinkShareRefusal is set from the first such refusal on. The messages that queue behind one can exceed the
 	// ledger's limit although the calls of Send did not, so the producer then paces and repeats unordered ones too.
 	hasLinkShareRefusal bool
@@ -125,13 +122,12 @@ func isOrderedSend(value ir.Operation) bool {
 
 // awaitsRefusals reports whether the next transaction must wait until the window is empty.
 func (p *Producer) awaitsRefusals() bool {
-	return len(p.window.transactions) > 0 && (len(p.throttle.refused) > 0 || p.throttle.isDraining)
+	return len(p.window.transactions) > 0 && (len(p.throttle.refused) > 0 || p.window.hasFence)
 }
 
 // requeueRateLimited adapts the rate, and returns the refused messages to the queue if the window is empty.
 func (p *Producer) requeueRateLimited() {
 	t, isEmpty := &p.throttle, len(p.window.transactions) == 0
-	t.isDraining = t.isDraining && !isEmpty
 	if len(t.refused) == 0 {
 		p.adjustSendRate(false)
 		return

@@ -76,6 +76,13 @@ func (p *Producer) isStalled() bool {
 	return p.hasNoProgressFor(p.options.StallTimeout)
 }
 
+// recordProgress never decreases progressAt, which is in the future during the wait for a rate limit. It needs the mutex.
+func (p *Producer) recordProgress(at time.Time) {
+	if at.After(p.progressAt) {
+		p.progressAt = at
+	}
+}
+
 // hasNoProgressFor needs the mutex.
 func (p *Producer) hasNoProgressFor(timeout time.Duration) bool {
 	return p.acceptedCount > p.finishedCount && time.Since(p.progressAt) > timeout
@@ -172,10 +179,11 @@ func (p *Producer) handleResponse(s *session, response *hopgatev1.SubmitStreamRe
 	if failure != nil {
 		p.window.recordRefusal(transmitted, response.Tag, failure.cause)
 		if failure.isRateLimitWait() {
-			p.progressAt = time.Now().Add(failure.cause.RetryAfter.Std())
+			p.recordProgress(time.Now().Add(failure.cause.RetryAfter.Std()))
 		}
 	} else {
-		transmitted.results, transmitted.refusal, p.progressAt = results, nil, time.Now()
+		transmitted.results, transmitted.refusal = results, nil
+		p.recordProgress(time.Now())
 		if transmitted.tag == response.Tag {
 			s.batches.recordAdmission(transmitted.transmittedAt, decodeTick(response))
 		}
@@ -259,7 +267,8 @@ func (p *Producer) reportResults(finished []*operation) {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.finishedCount, p.progressAt = p.finishedCount+uint64(len(finished)), time.Now()
+	p.finishedCount += uint64(len(finished))
+	p.recordProgress(time.Now())
 	p.signalChange()
 }
 

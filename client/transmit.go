@@ -31,14 +31,15 @@ func (p *Producer) takeBatch(now time.Time) *transaction {
 	batch := &transaction{ClientTransaction: ir.ClientTransaction{
 		Ledger: p.ledger, Sender: p.client.Name(), Operations: make([]ir.Operation, 0, maxCount),
 	}}
-	p.dateTransaction(&batch.ClientTransaction, now)
 	for _, queued := range p.queue[:cap(batch.Operations)] {
-		if batch.size > 0 && (batch.size+queued.size > maxBatchBytes || !p.admitOperation(queued)) {
+		if batch.size > 0 && (batch.size+queued.size > maxBatchBytes || !p.admitOperation(queued, batch)) {
 			break
 		}
 		batch.Operations = append(batch.Operations, queued.value)
 		batch.size += queued.size
+		queued.transaction = batch
 	}
+	p.dateTransaction(&batch.ClientTransaction, now)
 	count := len(batch.Operations)
 	batch.operations = p.queue[:count:count]
 	p.queue = p.queue[count:]
@@ -80,7 +81,7 @@ func (p *Producer) selectTransmission(s *session) (*transaction, uint64, time.Du
 		if delay := max(p.throttle.nextBatchAt.Sub(now), w.pace.nextBatchAt.Sub(now)); delay > 0 {
 			return nil, 0, delay
 		}
-		if !p.admitOperation(p.queue[0]) {
+		if !p.admitOperation(p.queue[0], nil) {
 			return nil, 0, minResendDelay
 		}
 		if p.options.keepsChannelOrder && len(w.transactions) == 0 && w.lastSequence > 0 &&

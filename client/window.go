@@ -40,6 +40,9 @@ type window struct {
 	lastSequence uint64
 	transactions []*transaction
 	bytes        int
+	// hasFence is set from a refusal that fences a channel until a transaction enters the empty window. An earlier one
+	// would acknowledge that refusal, and so end a fence that may have refused messages in flight, also of other channels.
+	hasFence bool
 	// incarnation is the one in which producer started. All its transactions sign it, so its sender learns of a restore.
 	incarnation ir.Incarnation
 	// startedAt is when producer got its first transaction.
@@ -64,11 +67,17 @@ func (w *window) isFull() bool {
 // getAcknowledged returns the Acknowledged of the next transaction.
 func (w *window) getAcknowledged() uint64 { return w.lastSequence - uint64(len(w.transactions)) }
 
+func (w *window) containsTransaction(t *transaction) bool {
+	index := t.Sequence - w.getAcknowledged() - 1
+	return index < uint64(len(w.transactions)) && w.transactions[index] == t
+}
+
 // push gives added the next sequence.
 func (w *window) push(added *transaction) {
 	if w.lastSequence == 0 {
 		w.startedAt = time.Now()
 	}
+	w.hasFence = w.hasFence && len(w.transactions) > 0
 	added.Producer = w.producer
 	added.Sequence = w.lastSequence + 1
 	added.Acknowledged = w.getAcknowledged()

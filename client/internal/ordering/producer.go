@@ -39,10 +39,12 @@ func (s *producerState) stopAt(index uint64, err *ir.Error) {
 
 // Message is a message that a Channel has accepted from a Producer.
 type Message struct {
-	channel       *Channel
-	state         *producerState
-	index         uint64
-	acceptedAfter Attempt
+	channel *Channel
+	state   *producerState
+	index   uint64
+	// predecessorIndex is that of the producer's previous message on the channel, or 0.
+	predecessorIndex uint64
+	acceptedAfter    Attempt
 }
 
 // Accept adds the message with index, which is above 0 and above producer's earlier ones, or returns its error.
@@ -64,8 +66,17 @@ func (c *Channel) Accept(producer *Producer, index uint64) (Message, *ir.Error) 
 	case Stopped:
 		return Message{}, state.stop
 	}
+	accepted := Message{channel: c, state: state, index: index, predecessorIndex: state.lastAccepted, acceptedAfter: c.lastAttempt}
 	state.lastAccepted = index
-	return Message{channel: c, state: state, index: index, acceptedAfter: c.lastAttempt}, nil
+	return accepted, nil
+}
+
+// GetPredecessorIndex returns the index of the producer's previous message on the channel. It is 0 if that one is reported.
+func (m Message) GetPredecessorIndex() uint64 {
+	if m.predecessorIndex <= m.state.lastReported {
+		return 0
+	}
+	return m.predecessorIndex
 }
 
 // Admit decides about m, which is in no transaction. Unless isAdmitted or err is set, m waits for a change.

@@ -60,6 +60,8 @@ type Config struct {
 	Versions map[string]uint32
 	// RulesVersion, unless 0, is the initial rules version of every ledger.
 	RulesVersion uint32
+	// Prepare, unless nil, gets the keys, and may change the manifest before the ledgers start.
+	Prepare func(*topology.Network)
 }
 
 // New returns the network of a topology file's text, with applications deployed.
@@ -92,6 +94,11 @@ func NewFromConfig(t testing.TB, config Config) *Network {
 		for index := range n.built.Manifest.Ledgers {
 			n.built.Manifest.Ledgers[index].RulesVersion = config.RulesVersion
 		}
+	}
+	if config.Prepare != nil {
+		config.Prepare(n.built)
+	}
+	if config.RulesVersion != 0 || config.Prepare != nil {
 		n.built.Registry, err = registry.New(n.built.Manifest)
 		n.check(err)
 	}
