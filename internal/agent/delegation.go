@@ -135,7 +135,7 @@ func (h *Host) handleLoadQuery(from string, reader *wire.Reader) {
 	if d := h.delegations[DelegationKey{Ledger: query.ledger, Primary: from, Standby: h.Env.Name()}]; d != nil && reader.Finish() == nil {
 		d.setSwapped(query.isRequested)
 		report := d.sampleLoad(math.MaxInt64)
-		h.Env.Send(from, report.Append(query.encode(FrameLoadReport)))
+		h.Env.Send(from, report.Append(query.encode(FrameLoadReport), h.Registry().GetLedger(query.ledger).HasRulesV5()))
 	}
 }
 

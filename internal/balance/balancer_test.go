@@ -285,10 +285,22 @@ func TestLeaderThatSaturatesItsOwnHostLeavesOnlyForAnotherCause(t *testing.T) {
 func TestReportRoundTrip(t *testing.T) {
 	load := actor.Load{Cores: 1.5, Utilization: 0.25, StolenFraction: 0.375, OwnCores: 0.125, RunQueueRatio: 7, LoopBusyFraction: 0.5}
 	for _, expected := range []Report{{}, new(Sampler).AddSample(load, time.Hour, time.Second/2, time.Hour)} {
-		reader := wire.NewReader(expected.Append(nil))
+		reader := wire.NewReader(expected.Append(nil, true))
 		if actual := ReadReport(reader); actual != expected || reader.Finish() != nil {
 			t.Errorf("decoded %+v with the error %v, expected %+v", actual, reader.Err(), expected)
 		}
+	}
+}
+
+func TestReportBeforeRulesV5IsThatOfRelease54749450(t *testing.T) {
+	released := []byte{0xd0, 0x0f, 0, 0, 0, 0, 0xf4, 0x03, 0xc0, 0x84, 0x3d, 0, 0}
+	expected := Report{Load: actor.Load{Cores: 2}, MeanUtilization: 0.5, NetworkDelay: time.Millisecond}
+	if actual := expected.Append(nil, false); string(actual) != string(released) {
+		t.Errorf("the report is %x, expected %x", actual, released)
+	}
+	reader := wire.NewReader(released)
+	if actual := ReadReport(reader); actual != expected || reader.Finish() != nil {
+		t.Errorf("decoded %+v with the error %v, expected %+v", actual, reader.Err(), expected)
 	}
 }
 

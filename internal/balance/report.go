@@ -59,24 +59,33 @@ func (s *Sampler) AddSample(load actor.Load, networkDelay, localDelay, now time.
 	return *r
 }
 
-func (r *Report) listNumbers() [8]*float64 {
-	return [...]*float64{
-		&r.Cores, &r.Utilization, &r.OwnCores, &r.RunQueueRatio, &r.LoopBusyFraction, &r.MeanUtilization,
-		&r.StolenFraction, &r.MeanStolenFraction,
-	}
+func (r *Report) listNumbers() [6]*float64 {
+	return [...]*float64{&r.Cores, &r.Utilization, &r.OwnCores, &r.RunQueueRatio, &r.LoopBusyFraction, &r.MeanUtilization}
 }
 
 func (r *Report) listDelays() [3]*time.Duration {
 	return [...]*time.Duration{&r.NetworkDelay, &r.LocalDelay, &r.MeanLocalDelay}
 }
 
-// Append appends the report's encoding.
-func (r *Report) Append(buffer []byte) []byte {
+func appendNumber(buffer []byte, number float64) []byte {
+	return wire.AppendUint(buffer, uint64(math.Round(min(number, maxNumber)*numberScale)))
+}
+
+func readNumber(reader *wire.Reader) float64 {
+	return float64(reader.Bounded(maxNumber*numberScale)) / numberScale
+}
+
+// Append appends the report's encoding, which ends a frame. It has the stolen fractions only with hasRulesV5: until then
+// the receiver may run a release that refuses them.
+func (r *Report) Append(buffer []byte, hasRulesV5 bool) []byte {
 	for _, number := range r.listNumbers() {
-		buffer = wire.AppendUint(buffer, uint64(math.Round(min(*number, maxNumber)*numberScale)))
+		buffer = appendNumber(buffer, *number)
 	}
 	for _, delay := range r.listDelays() {
 		buffer = wire.AppendUint(buffer, *delay)
+	}
+	if hasRulesV5 {
+		buffer = appendNumber(appendNumber(buffer, r.StolenFraction), r.MeanStolenFraction)
 	}
 	return buffer
 }
@@ -84,10 +93,13 @@ func (r *Report) Append(buffer []byte) []byte {
 // ReadReport decodes the result of Append.
 func ReadReport(reader *wire.Reader) (r Report) {
 	for _, number := range r.listNumbers() {
-		*number = float64(reader.Bounded(maxNumber*numberScale)) / numberScale
+		*number = readNumber(reader)
 	}
 	for _, delay := range r.listDelays() {
 		*delay = time.Duration(reader.Bounded(uint64(maxDelay)))
+	}
+	if reader.Remaining() > 0 {
+		r.StolenFraction, r.MeanStolenFraction = readNumber(reader), readNumber(reader)
 	}
 	return r
 }

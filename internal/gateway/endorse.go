@@ -8,6 +8,9 @@ import (
 // HasRulesV4 implements statemachine.Machine.
 func (g *Gateway) HasRulesV4() bool { return g.block.HasRulesV4() }
 
+// HasRulesV5 implements statemachine.Machine.
+func (g *Gateway) HasRulesV5() bool { return g.block.HasRulesV5() }
+
 // GetValidators implements statemachine.Machine.
 func (g *Gateway) GetValidators() statemachine.Validators {
 	keySet := g.block.Registry.GetValidators(g.block.LedgerID)

@@ -9,8 +9,8 @@ import (
 
 // updateAppendRoutes runs at each heartbeat tick of a leader.
 func (r *Replica) updateAppendRoutes() {
-	// Before rules version 4, a member may be of a release that lacks the frames.
-	if !r.machine.HasRulesV4() {
+	// Before rules version 5, a member may be of a release that lacks the frames.
+	if !r.machine.HasRulesV5() {
 		return
 	}
 	r.node.UpdateRoutes(func(peer *group.Member) (isNear bool, utilization float64) {

@@ -85,6 +85,7 @@ func TestBusyLeaderSendsAnEntryOncePerBranch(t *testing.T) {
 		"4 members": {4, 3, nil}, "5 members": {5, 2, nil}, "6 members": {6, 3, nil}, "7 members": {7, 2, nil},
 		"a light load":    {7, 6, func(g *testGroup) { g.config.BusyLogRate = 60_000 }},
 		"one host":        {7, 6, func(g *testGroup) { g.config.GetHost = nil }},
+		"rules version 4": {7, 6, func(g *testGroup) { g.lacksRulesV5 = true }},
 		"rules version 3": {7, 6, func(g *testGroup) { g.rulesV4Height = math.MaxUint64 }},
 		"a round trip that grows with the load": {7, 2, func(g *testGroup) {
 			g.world.After(2*time.Second, func() { useLongLatency(g) })

@@ -160,6 +160,7 @@ func (m *testMachine) Endorse(statement []byte) (ir.Hash, bool) {
 func (m *testMachine) GetNextWake() ir.Time { return m.wake }
 
 func (m *testMachine) HasRulesV4() bool { return m.height >= m.group.rulesV4Height }
+func (m *testMachine) HasRulesV5() bool { return m.HasRulesV4() && !m.group.lacksRulesV5 }
 
 func (m *testMachine) GetValidators() statemachine.Validators {
 	return statemachine.Validators{Epoch: m.epoch, Keys: m.group.keys[m.epoch%2], Threshold: len(m.group.replicas)/2 + 1}

@@ -96,7 +96,7 @@ func (r *Replica) receivePeerFrame(peer *group.Member, frame []byte) error {
 	case kind == group.FrameCatchUp:
 		err = r.uploader.ReceiveCatchUp(reader, peer == r.node.GetLeader())
 	case kind == group.FrameLoadQuery:
-		err = r.balancer.ReceiveQuery(peer, reader, r.isServing() && !r.config.isDrained())
+		err = r.balancer.ReceiveQuery(peer, reader, r.isServing() && !r.config.isDrained(), r.isServing() && r.machine.HasRulesV5())
 	case kind == group.FrameLoadReport:
 		err = r.loads.ReceiveReport(peer, reader, now)
 	case kind == group.FrameRoster:

@@ -12,8 +12,8 @@ const (
 	kindForwarded
 )
 
-// frameVersion is the second byte of every frame.
-const frameVersion = 1
+// frameVersion is the second byte of every frame, except for a heartbeat with a tick level.
+const frameVersion, tickLevelVersion = 1, 2
 
 // IsFrame reports whether frame belongs to this package's protocol.
 func IsFrame(frame []byte) bool {
@@ -58,11 +58,15 @@ func (h *heartbeat) listCounters() [5]*uint64 {
 }
 
 func (h *heartbeat) encode() []byte {
-	frame := wire.AppendUint(append(make([]byte, 0, 64), kindHeartbeat, frameVersion), h.ledger)
+	frame := append(make([]byte, 0, 64), kindHeartbeat, frameVersion)
+	if h.tickLevel != 0 {
+		frame = append(frame[:1], tickLevelVersion, h.tickLevel)
+	}
+	frame = wire.AppendUint(frame, h.ledger)
 	for _, counter := range h.listCounters() {
 		frame = wire.AppendUint(frame, *counter)
 	}
-	frame = wire.AppendUint(append(wire.AppendBool(frame, h.isSearching), h.tickLevel), len(h.links))
+	frame = wire.AppendUint(wire.AppendBool(frame, h.isSearching), len(h.links))
 	for _, progress := range h.links {
 		frame = wire.AppendUint(wire.AppendUint(frame, progress.link), progress.Sequence)
 		frame = wire.AppendUint(wire.AppendUint(frame, progress.ClaimedHeight), progress.Overdue)
@@ -78,18 +82,21 @@ func openFrame(frame []byte, kind byte) *wire.Reader {
 	if actual := reader.Byte(); actual != kind {
 		reader.Fail("frame kind %#x, expected %#x", actual, kind)
 	}
-	reader.Version(frameVersion)
 	return reader
 }
 
 func decodeHeartbeat(frame []byte) (*heartbeat, error) {
 	const minProgressSize = 4
 	reader := openFrame(frame, kindHeartbeat)
-	decoded := &heartbeat{ledger: ir.ReadLedgerID(reader)}
+	decoded := &heartbeat{}
+	if reader.VersionUpTo(tickLevelVersion) == tickLevelVersion {
+		decoded.tickLevel = reader.Byte()
+	}
+	decoded.ledger = ir.ReadLedgerID(reader)
 	for _, counter := range decoded.listCounters() {
 		*counter = reader.Uint()
 	}
-	decoded.isSearching, decoded.tickLevel = reader.Bool(), reader.Byte()
+	decoded.isSearching = reader.Bool()
 	decoded.links = make([]linkProgress, reader.Count(minProgressSize))
 	for index := range decoded.links {
 		decoded.links[index] = linkProgress{ir.ReadLinkID(reader), Progress{
@@ -108,6 +115,7 @@ func encodeForwarded(sender string, frame []byte) []byte {
 
 func decodeForwarded(frame []byte) (sender string, inner []byte, err error) {
 	reader := openFrame(frame, kindForwarded)
+	reader.Version(frameVersion)
 	sender, inner = reader.String(ir.MaxNameSize), reader.Rest()
 	return sender, inner, reader.Finish()
 }

@@ -84,7 +84,10 @@ func (n *neighbour) countTick(hasLateEnd bool) {
 func (s *session) sendHeartbeat(peer *neighbour, afterSerial uint64) {
 	sent := heartbeat{
 		ledger: s.monitor.config.Ledger, session: s.id, isSearching: peer.indirectTickCount >= searchTickCount,
-		acknowledgedSession: peer.session, acknowledgedSerial: peer.receivedSerial, tickLevel: s.tickLevel,
+		acknowledgedSession: peer.session, acknowledgedSerial: peer.receivedSerial,
+	}
+	if s.registry.GetLedger(peer.ledger).HasRulesV5() { // Until then it may run a release that cannot decode a tick level.
+		sent.tickLevel = s.tickLevel
 	}
 	if peer.isReachable() {
 		sent.afterSerial, sent.lastSerial, peer.sentSerial = afterSerial, s.database.serial, s.database.serial

@@ -120,6 +120,8 @@ type Machine interface {
 	// HasRulesV4 reports whether the state has activated rules version 4. Until then a member may run a release that
 	// reads neither interim blocks nor log entries of several blocks, so a leader writes none.
 	HasRulesV4() bool
+	// HasRulesV5 is HasRulesV4 for rules version 5, and for the frames that release 54749450 lacks.
+	HasRulesV5() bool
 	// GetValidators returns the current signing keys.
 	GetValidators() Validators
 	// Query answers an agent's read-only request.

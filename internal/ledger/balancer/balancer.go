@@ -115,7 +115,7 @@ func (b *Balancer) sendQuery(peer *group.Member, flags byte) {
 }
 
 // ReceiveQuery handles a group.FrameLoadQuery. A replica that cannot lead does not answer.
-func (b *Balancer) ReceiveQuery(peer *group.Member, reader *wire.Reader, canLead bool) error {
+func (b *Balancer) ReceiveQuery(peer *group.Member, reader *wire.Reader, canLead, hasRulesV5 bool) error {
 	flags := reader.Byte()
 	if err := reader.Finish(); err != nil || !canLead {
 		return err
@@ -134,7 +134,7 @@ func (b *Balancer) ReceiveQuery(peer *group.Member, reader *wire.Reader, canLead
 		}
 	}
 	report := b.sampleLoad(networkDelay)
-	b.env.Send(peer.Name, report.Append(b.group.StartFrame(peer, group.FrameLoadReport, 0)))
+	b.env.Send(peer.Name, report.Append(b.group.StartFrame(peer, group.FrameLoadReport, 0), hasRulesV5))
 	return nil
 }
 
