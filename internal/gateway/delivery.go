@@ -48,6 +48,8 @@ func (g *Gateway) receivePacket(packet *ir.Packet, header *ir.Header) *ir.Error 
 		return g.destination.ReceiveAttempt(packet, header)
 	case ir.IsResultRelease(packet.Payload) && !g.block.HasRulesV1():
 		return g.destination.ReceiveResultRelease(packet, header)
+	case ir.IsStorageQuery(packet.Payload) && g.block.HasRulesV5() && !g.block.HasRulesV1():
+		return g.destination.ReceiveStorageQuery(packet, header)
 	}
 	return g.source.ReceiveAcknowledgement(packet, header)
 }

@@ -93,7 +93,8 @@ func TestRegressionSeeds(t *testing.T) {
 
 // A change of the product can change this seed's schedule. journal/bugs/restore/restore-drops-last-block-of-copies.md has the steps.
 func TestKnownIssueRestoreDropsTheLastBlockOfItsCopies(t *testing.T) {
-	hasOccurred := slices.ContainsFunc(sim.Run(2168, nil).Failures, func(failure sim.Failure) bool { return failure.Check == sim.CheckDigest })
+	result := sim.RunWithOptions(2168, sim.Options{RulesVersion: 4})
+	hasOccurred := slices.ContainsFunc(result.Failures, func(failure sim.Failure) bool { return failure.Check == sim.CheckDigest })
 	knownissue.Expect(t, hasOccurred, "a restore drops a final block that the copied disks have")
 }
 

@@ -29,6 +29,8 @@ type Options struct {
 	HandlerOnlyApplications []string
 	// ChallengeWindow, unless 0, replaces the window of every link that has one.
 	ChallengeWindow ir.Duration
+	// RulesVersion, unless 0, replaces registry.RulesVersion in each new ledger.
+	RulesVersion uint32
 	// BasePort is the first port on each host; 0 is DefaultBasePort. Extend ignores it.
 	BasePort int
 	// Hosts are the machines; none puts every process on LocalHost. Extend adds those of the existing processes.
@@ -205,7 +207,8 @@ func (b *builder) addLedgersAndLinks(topology *Topology) {
 		b.added.Ledgers = append(b.added.Ledgers, registry.Ledger{
 			ID: b.lastLedgerID, Name: ledger.Name, FinalityDelay: ledger.FinalityDelay, BlockInterval: ledger.BlockInterval,
 			Validators: validators, NoTransit: ledger.NoTransit, SpreadTolerance: ledger.SpreadTolerance,
-			RateLimit: ledger.RateLimit, Limits: registry.Limits(ledger.Limits), RulesVersion: registry.RulesVersion,
+			RateLimit: ledger.RateLimit, Limits: registry.Limits(ledger.Limits),
+			RulesVersion: cmp.Or(b.options.RulesVersion, registry.RulesVersion),
 		})
 	}
 	linkKeys := map[string]bool{}

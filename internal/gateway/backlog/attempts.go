@@ -123,3 +123,13 @@ func (s *SavedStream) LoadRequestedAttempt(sequence uint64) inspect.AttemptStatu
 	persist.CheckStored(reader.Finish())
 	return attempt
 }
+
+// SendControl sends payload, which is a result release or a storage query, to the stream's destination over path.
+// It is lost if the first link takes no acknowledgement.
+func (s *SavedStream) SendControl(payload []byte, path ir.Path) {
+	if s.links.CheckOutbound(path[0], ir.KindAcknowledge) == nil {
+		header := ir.Header{ID: ir.MessageID{Stream: s.Stream}}
+		attempt := ir.Attempt{Number: 1, Kind: ir.KindAcknowledge, Path: path}
+		s.links.EnqueuePacket(ir.NewPacket(s.block.Network, header.Append(nil), payload, attempt))
+	}
+}

@@ -31,6 +31,8 @@ type pendingAcknowledgement struct {
 	Dropped seqset.Set `json:",omitzero"`
 	// Stored holds those of reportStorage.
 	Stored seqset.Set `json:",omitzero"`
+	// Absent holds those of reportAbsence.
+	Absent seqset.Set `json:",omitzero"`
 	// AttemptNumber is the highest among those attempts.
 	AttemptNumber uint64
 	DueAt         ir.Time
@@ -145,7 +147,7 @@ func (d *Destination) sendAcknowledgements(stream *inStream, pending *pendingAck
 
 func (p *pendingAcknowledgement) isEmpty() bool {
 	return len(p.Decisions) == 0 && p.Sequences.IsEmpty() && p.Deferred.IsEmpty() && p.Dropped.IsEmpty() &&
-		p.Stored.IsEmpty()
+		p.Stored.IsEmpty() && p.Absent.IsEmpty()
 }
 
 // takeAcknowledgement removes the outcomes of one payload from pending, and returns that payload.
@@ -166,7 +168,7 @@ func (d *Destination) takeAcknowledgement(stream *inStream, pending *pendingAckn
 func (d *Destination) takeOutcomeGroup(stream *inStream, pending *pendingAcknowledgement) ir.OutcomeGroup {
 	if pending.Sequences.IsEmpty() {
 		if len(pending.Decisions) == 0 {
-			return pending.takeNotice()
+			return d.takeNotice(pending)
 		}
 		decisions := pending.Decisions[0]
 		pending.Decisions = pending.Decisions[1:]

@@ -38,7 +38,7 @@ func (d *Destination) mayLackUnboundResult(stream *inStream, verdict ir.Verdict)
 // PruneDigests releases the digests of messages that settled long ago.
 func (d *Destination) PruneDigests() {
 	for _, stream := range d.state.InStreams {
-		streamrules.ReleaseDigests(d.block, &stream.Digests, stream.Stream.Source, stream.SourceSettled)
+		streamrules.ReleaseDigests(d.block, &stream.Digests, stream.Stream.Source, d.getReleaseWatermark(stream))
 		if above := &stream.Decided.Above; above.Rank(stream.SourceSettled) > maxDecidedAboveGap {
 			next, err := above.Select(maxDecidedAboveGap)
 			persist.CheckStored(err)

@@ -3,13 +3,16 @@ package destination
 import (
 	"testing"
 
+	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 func TestDestinationClosesOnlyAGapBelowManySettledDecisions(t *testing.T) {
 	const first, last = 1 << 40, 1<<40 + maxDecidedAboveGap + 5
-	stream := &inStream{SourceSettled: first + 5}
-	destination := &Destination{state: &State{InStreams: []*inStream{stream}}}
+	stream := &inStream{SourceSettled: first + 5, Release: releaseBound{Through: last}}
+	context := &block.Context{Ledger: &registry.Ledger{RulesVersion: registry.RulesVersion}, State: &block.State{}}
+	destination := &Destination{block: context, state: &State{InStreams: []*inStream{stream}}}
 	for sequence := uint64(first); sequence <= last; sequence++ {
 		stream.Decided.Add(sequence, ir.VerdictExecuted)
 	}

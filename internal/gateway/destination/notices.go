@@ -1,6 +1,7 @@
 package destination
 
 import (
+	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/streamrules"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -17,14 +18,18 @@ func (d *Destination) reportDeferral(stream *inStream, attempt *ir.Attempt, head
 	}
 }
 
-// takeNotice removes one group's worth of sequences from the first of Deferred, Stored and Dropped that has any.
-func (p *pendingAcknowledgement) takeNotice() (group ir.OutcomeGroup) {
+// takeNotice removes one group's worth of sequences from the first of Deferred, Stored, Dropped and Absent that has any.
+func (d *Destination) takeNotice(p *pendingAcknowledgement) (group ir.OutcomeGroup) {
 	sequences, notice := &p.Deferred, ir.Outcome{Verdict: ir.VerdictDeferred}
 	if sequences.IsEmpty() {
 		sequences, notice = &p.Stored, streamrules.StorageNotice
 	}
 	if sequences.IsEmpty() {
 		sequences, notice = &p.Dropped, streamrules.DropNotice
+	}
+	if sequences.IsEmpty() {
+		sequences, notice = &p.Absent, streamrules.AbsenceNotice
+		d.block.Work.AddWork(block.StepWork * ir.MaxCommitted) // A query of one packet can name many.
 	}
 	for _, sequence := range sequences.List(0, ir.MaxCommitted) {
 		sequences.Remove(sequence)
@@ -42,7 +47,8 @@ func (d *Destination) hasRulesV4(stream *inStream) bool {
 // acknowledgement is sent. The source would otherwise take the attempt for lost, and its path for faulty.
 func (d *Destination) reportStorage(stream *inStream, attempt *ir.Attempt, sequence uint64) {
 	if d.hasRulesV4(stream) {
-		if pending := d.scheduleAcknowledgement(stream, attempt); !pending.Deferred.Contains(sequence) {
+		pending := d.scheduleAcknowledgement(stream, attempt)
+		if pending.Absent.Remove(sequence); !pending.Deferred.Contains(sequence) {
 			pending.Stored.Add(sequence)
 		}
 	}
@@ -57,4 +63,10 @@ func (d *Destination) reportDrop(stream *inStream, attempt ir.Attempt, sequence 
 	if d.block.HasRulesV3() && d.block.Registry.GetLedger(stream.Stream.Source).HasRulesV3() {
 		d.scheduleAcknowledgement(stream, &attempt).Dropped.Add(sequence)
 	}
+}
+
+// reportAbsence tells the source over the reverse of path that the message with sequence does not wait here.
+// It answers no attempt, so it confirms no probe.
+func (d *Destination) reportAbsence(stream *inStream, path ir.Path, sequence uint64) {
+	d.scheduleAcknowledgement(stream, &ir.Attempt{Number: 1, Path: path}).Absent.Add(sequence)
 }

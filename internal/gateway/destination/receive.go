@@ -41,6 +41,8 @@ type inStream struct {
 	Unbound seqset.Set
 	// SourceSettled is the watermark of the latest attempt, so a genuine attempt replaces a forged one.
 	SourceSettled uint64
+	// Release applies from rules version 5 on.
+	Release releaseBound `json:",omitzero"`
 	// Results holds the sequences whose result is stored, until the source has settled them.
 	Results seqset.Set
 	// SettledResults is the part of Results that a result release has named.
@@ -123,6 +125,9 @@ func (d *Destination) ReceiveAttempt(packet *ir.Packet, header *ir.Header) *ir.E
 	}
 	stream := d.openInStream(header.ID.Stream)
 	stream.SourceSettled = min(attempt.Settled, header.ID.Sequence-1)
+	if d.block.HasRulesV5() && !d.block.HasRulesV1() {
+		stream.Release.addAttempt(attempt, header.ID.Sequence, stream.getDecidedThrough(), d.block.Time)
+	}
 	d.releaseResults(stream, attempt.Settled)
 	d.closeEarlierIncarnations(stream, stream.SourceSettled)
 	if verdict := stream.Decided.Get(header.ID.Sequence); verdict != 0 {

@@ -7,6 +7,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/gateway/collections"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/gateway/seqset"
+	"github.com/fallowmere/hopgate/internal/gateway/streamrules"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/share"
 	"github.com/fallowmere/hopgate/internal/wire"
@@ -161,10 +162,26 @@ func (d *Destination) receiveUndecided(stream *inStream, packet *ir.Packet, head
 	if reason == waitPredecessor && d.block.HasRulesV4() && d.resumeReady(stream) {
 		reason, err = d.tryDecision(stream, packet, header)
 	}
-	if reason == 0 {
-		return err
+	return cmp.Or(err, d.storeOrDrop(stream, packet, header, reason, since, false))
+}
+
+// storeOrDrop ends the examination of a message that is not stored now, and that was stored until then if wasStored.
+// It stores one that has a reason to wait. No other function lets go of a message without an outcome, and this one
+// always tells the source, which gives a stored message no timeout.
+func (d *Destination) storeOrDrop(
+	stream *inStream, packet *ir.Packet, header *ir.Header, reason waitReason, since ir.Time, wasStored bool,
+) *ir.Error {
+	if reason != 0 {
+		return d.storeWaiting(stream, packet, header, reason, since)
 	}
-	return d.storeWaiting(stream, packet, header, reason, since)
+	switch verdict := stream.Decided.Get(header.ID.Sequence); {
+	case verdict != 0 && verdict != ir.VerdictUnknown, !d.block.HasRulesV5(), d.block.HasRulesV1():
+	case wasStored && streamrules.HasRulesV5(d.block, stream.Stream):
+		d.reportAbsence(stream, packet.Attempt.Path, header.ID.Sequence)
+	case !streamrules.IsOrderedV1(header): // Its channel has stored it, or it times out.
+		d.reportDrop(stream, packet.Attempt, header.ID.Sequence)
+	}
+	return nil
 }
 
 // resumeReady examines the ready messages of stream before the end of the block, and reports whether there was one.
@@ -205,10 +222,7 @@ func (d *Destination) resumeWaiting(stream *inStream, sequence uint64) bool {
 		return false
 	}
 	d.removeWaiting(stream, message)
-	if reason != 0 {
-		err = d.storeWaiting(stream, message.packet, &message.header, reason, d.block.Time)
-	}
-	if err != nil {
+	if err = cmp.Or(err, d.storeOrDrop(stream, message.packet, &message.header, reason, d.block.Time, true)); err != nil {
 		d.block.RefusePacket(message.packet, &message.header, err)
 	}
 	return true

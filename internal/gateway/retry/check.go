@@ -51,6 +51,7 @@ func (s *Scheduler) checkGroup(stream *Stream, group *Group) {
 		wake = min(wake, group.RouteExpiresAt)
 	}
 	wake = min(wake, s.checkParked(stream, group))
+	wake = min(wake, s.queryParked(stream, group))
 	wake = min(wake, s.selectResendRoute(stream, group))
 	if !slices.ContainsFunc(group.Flights, func(f *flight) bool { return f.State != stateSent || !f.isFirst() }) {
 		group.OverdueSince = 0
@@ -65,12 +66,12 @@ func (s *Scheduler) checkGroup(stream *Stream, group *Group) {
 // and the block intervals add is limited, so that the group's deadlines leave time for another attempt.
 func (s *Scheduler) getTimeout(group *Group, path ir.Path, sentAt ir.Time) ir.Duration {
 	timeout := s.GetRoundTrip(path)
-	if group.Expiry.MinTimeout < 4*timeout {
+	if group.getMinTimeout() < 4*timeout {
 		timeout -= 2 * s.sumBlockIntervals(path)
 	}
 	links := s.summarizeLinks(path)
 	reportedDelay := min(2*(links.delay+links.answerDelay), maxDelayedSilence)
-	return timeout + min(s.getOutageDelay(path, sentAt)+reportedDelay, group.Expiry.MinTimeout/4)
+	return timeout + min(s.getOutageDelay(path, sentAt)+reportedDelay, group.getMinTimeout()/4)
 }
 
 // checkTimeout handles the overdue messages of f, which is in transit. It returns when it next has work.
@@ -91,7 +92,7 @@ func (s *Scheduler) checkTimeout(stream *Stream, group *Group, f *flight) (wake 
 		return s.getNextCheck(f)
 	}
 	silentAt := record.AnsweredAt.Add(streamrules.GetAcknowledgementInterval(s.block.Registry, path) + OverdueSlack)
-	congestionDelay := min(maxCongestionDelay, group.Expiry.MinTimeout/8)
+	congestionDelay := min(maxCongestionDelay, group.getMinTimeout()/8)
 	if lateAt := sentAt.Add(timeout + congestionDelay); now < min(silentAt, lateAt) {
 		return min(silentAt, lateAt)
 	}
@@ -149,7 +150,7 @@ func (s *Scheduler) applyPathCondition(stream *Stream, group *Group, f *flight) 
 
 // isTooSlow reports whether the floor and the reported delay of path exceed a timeout of the group.
 func (s *Scheduler) isTooSlow(group *Group, path ir.Path) bool {
-	return routing.GetFloor(s.block.Registry, path)+s.summarizeLinks(path).delay > group.Expiry.MinTimeout
+	return routing.GetFloor(s.block.Registry, path)+s.summarizeLinks(path).delay > group.getMinTimeout()
 }
 
 // selectResendRoute sets ResendRoute and each HasBetterRoute. It returns when the route may next change by itself.
@@ -165,7 +166,7 @@ func (s *Scheduler) selectResendRoute(stream *Stream, group *Group) (wake ir.Tim
 	if count > 0 && group.Detour != (routing.Route{}) && route != group.Detour {
 		message, floor := stream.messages.LoadMessage(oldest), group.Detour.Floor
 		lead := detourLead + estimateResendTime(message, count)
-		if wake = message.First.Time.Add(min(floor, group.Expiry.MinTimeout-floor-lead)); wake <= s.block.Time {
+		if wake = message.First.Time.Add(min(floor, group.getMinTimeout()-floor-lead)); wake <= s.block.Time {
 			route, wake = group.Detour, ir.Never
 		}
 	}

@@ -82,7 +82,7 @@ func (s *Scheduler) getDelayedWaitEnd(stream *Stream, group *Group, f *flight) i
 	if record := stream.findPath(group.ResendRoute.Path); f.State == stateOverdue && s.hasRecentAnswer(record) {
 		silence = max(silence, 2*record.AnsweredAt.Sub(record.AnsweredThrough)) // The silent path may be as late as this one.
 	}
-	latestTime := stream.messages.LoadMessage(oldest).First.Time.Add(group.Expiry.MinTimeout - group.ResendRoute.Floor)
-	return min(silentSince.Add(silence), dueAt.Add(min(maxDelayedWait, group.Expiry.MinTimeout/4)),
+	latestTime := stream.messages.LoadMessage(oldest).First.Time.Add(group.getMinTimeout() - group.ResendRoute.Floor)
+	return min(silentSince.Add(silence), dueAt.Add(min(maxDelayedWait, group.getMinTimeout()/4)),
 		latestTime.Add(-detourLead))
 }

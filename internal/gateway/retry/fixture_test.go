@@ -104,6 +104,8 @@ func (f *fixture) MakeRequestedAttempt(owner string, sequence uint64, path ir.Pa
 	return attempt, f.RepeatMessage(owner, f.LoadMessage(sequence), attempt)
 }
 
+func (*fixture) SendControl([]byte, ir.Path) {}
+
 func (*fixture) IsSettling() bool { return false }
 
 // getPath returns the path over the ledger called hubName.

@@ -44,6 +44,11 @@ type Group struct {
 	Parked       parkedState  `json:",omitzero"`
 	Expiry       expiryState
 	Requests     []*attemptRequest `json:",omitempty"`
+	// QueriedAt is the time of the last storage query, or since when the group has parked messages, or 0.
+	QueriedAt   ir.Time          `json:",omitempty"`
+	Inheritance inheritanceState `json:",omitzero"`
+	// IsUrgent marks the group to which the messages with its key move when they inherit an earlier deadline.
+	IsUrgent bool `json:",omitempty"`
 }
 
 func newGroup(key backlog.Key) *Group {
@@ -55,6 +60,7 @@ func newGroup(key backlog.Key) *Group {
 func (group *Group) resetTimers() {
 	group.CheckAt, group.ProbeAt, group.OverdueSince = ir.Never, ir.Never, 0
 	group.Probes, group.Parked, group.Expiry, group.Requests = probeState{}, parkedState{}, newExpiryState(), nil
+	group.QueriedAt, group.Inheritance = 0, inheritanceState{}
 }
 
 // FindGroup returns the group of sequence, or nil if it is not unsettled.
@@ -70,7 +76,7 @@ func (stream *Stream) FindGroup(sequence uint64) *Group {
 // matchGroup returns the stream's group with key. Without one, it returns nil and the number of the owner's groups.
 func (s *Scheduler) matchGroup(stream *Stream, key *backlog.Key) (_ *Group, ownedCount int) {
 	for _, group := range stream.Groups {
-		if group.Owner == key.Owner {
+		if group.Owner == key.Owner && !group.IsUrgent {
 			ownedCount++
 			s.block.Work.AddWork(2 * len(key.Policy.Protocols))
 			if group.IsEqual(key) {

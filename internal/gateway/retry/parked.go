@@ -5,7 +5,6 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/gateway/backlog"
 	"github.com/fallowmere/hopgate/internal/gateway/block"
-	"github.com/fallowmere/hopgate/internal/gateway/seqset"
 	"github.com/fallowmere/hopgate/internal/gateway/streamrules"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -132,12 +131,7 @@ func (s *Scheduler) checkParked(stream *Stream, group *Group) (wake ir.Time) {
 
 // queueDropped queues one round's dropped messages, in round-robin order.
 func (s *Scheduler) queueDropped(group *Group) {
-	var dropped seqset.Set
-	for _, f := range group.Flights {
-		if f.State == stateDropped {
-			dropped.Or(&f.Sequences)
-		}
-	}
+	dropped := group.collectSequences(stateDropped)
 	if dropped.IsEmpty() {
 		return
 	}

@@ -89,7 +89,7 @@ func (s *Scheduler) resendByDeadline(candidates []*resendCandidate) {
 		}
 		c.message, c.latestTime = c.stream.messages.LoadMessage(next[0]), ir.Never
 		if !c.group.IsSettlement {
-			c.latestTime = c.message.First.Time.Add(c.group.Expiry.MinTimeout - c.group.ResendRoute.Floor)
+			c.latestTime = c.message.First.Time.Add(c.group.getMinTimeout() - c.group.ResendRoute.Floor)
 		}
 		if c.flight.HasPassedStop && c.latestTime.Sub(s.block.Time) > detourLead {
 			c.latestTime = ir.Never

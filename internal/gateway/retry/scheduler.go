@@ -57,6 +57,7 @@ type Messages interface {
 	RepeatMessage(owner string, message *backlog.Message, attempt inspect.AttemptStatus) *ir.Error
 	SendWithheldMessage(owner string, message *backlog.Message, attempt inspect.AttemptStatus) *ir.Error
 	MakeRequestedAttempt(owner string, sequence uint64, path ir.Path) (inspect.AttemptStatus, *ir.Error)
+	SendControl(payload []byte, path ir.Path)
 	IsSettling() bool
 }
 
@@ -112,7 +113,7 @@ func (s *Scheduler) getWakeTime(stream *Stream, group *Group) ir.Time {
 	switch {
 	case len(group.Flights) == 0:
 		return ir.Never
-	case len(group.Requests) > 0 || s.isOutdated(group) || s.isEndedByRetirement(stream, group):
+	case len(group.Requests) > 0 || group.Inheritance.isPending() || s.isOutdated(group) || s.isEndedByRetirement(stream, group):
 		return s.block.Time
 	}
 	return min(group.CheckAt, group.ProbeAt, group.Expiry.At)
@@ -170,6 +171,7 @@ func (s *Scheduler) serviceGroup(stream *Stream, group *Group) {
 	}
 	s.UpdateRoute(stream, group)
 	s.makeRequestedAttempts(stream, group)
+	s.propagateDeadlines(stream, group)
 	if stream.messages.IsSettling() { // A message whose acknowledgement only waits for a budget is not overdue.
 		return
 	}

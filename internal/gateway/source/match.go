@@ -13,7 +13,7 @@ import (
 
 // matchAcknowledgement returns the outcomes that a verified acknowledgement proves for the messages
 // that stream, which may be nil, has saved. They are sorted by their first sequence and may overlap.
-// Drop notices come last, because a deferral notice names dropped messages too.
+// Drop and absence notices come last, because an earlier notice can name their messages too.
 // A refusal with a nil slice concerns the whole acknowledgement.
 func (s *Source) matchAcknowledgement(stream *outStream, packet *ir.Packet) ([]ir.OutcomeRange, *ir.Error) {
 	groups, err := s.decodeAcknowledgement(packet.Payload)
@@ -42,7 +42,7 @@ func (s *Source) matchAcknowledgement(stream *outStream, packet *ir.Packet) ([]i
 	var dropped []ir.OutcomeRange
 	for _, group := range groups {
 		if len(group.Ranges) > 0 && !slices.ContainsFunc(group.Ranges, func(outcomes ir.OutcomeRange) bool {
-			return !streamrules.IsDropNotice(s.block, outcomes.Outcome)
+			return !streamrules.IsDropNotice(s.block, outcomes.Outcome) && !streamrules.IsAbsenceNotice(s.block, outcomes.Outcome)
 		}) {
 			dropped = append(dropped, group.Ranges...)
 			continue

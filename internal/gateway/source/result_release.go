@@ -20,11 +20,8 @@ func (s *Source) getResultReleaseDistance(stream *outStream) uint64 {
 
 // sendResultRelease tells the stream's destination over path that sequences have settled.
 func (s *Source) sendResultRelease(stream *outStream, sequences []uint64, path ir.Path) {
-	if len(sequences) == 0 || s.block.HasRulesV1() || s.links.CheckOutbound(path[0], ir.KindAcknowledge) != nil {
-		return
+	if len(sequences) > 0 && !s.block.HasRulesV1() {
+		slices.Sort(sequences)
+		stream.SendControl(ir.EncodeResultRelease(sequences), path)
 	}
-	slices.Sort(sequences)
-	header := ir.Header{ID: ir.MessageID{Stream: stream.Stream}}
-	attempt := ir.Attempt{Number: 1, Kind: ir.KindAcknowledge, Path: path}
-	s.links.EnqueuePacket(ir.NewPacket(s.block.Network, header.Append(nil), ir.EncodeResultRelease(sequences), attempt))
 }

@@ -107,6 +107,10 @@ func (s retryScheduler) applyNotice(stream *outStream, g group, sequence uint64,
 	}
 	s.block.Work.AddWork(block.StepWork * (1 + len(g.current.Flights)))
 	err := s.block.Batch.CheckPolicy(acknowledgement, &g.Policy)
+	if err == nil && streamrules.IsAbsenceNotice(s.block, ir.Outcome{Verdict: ir.VerdictDeferred, Result: result}) {
+		g.current.ApplyAbsence(sequence)
+		return nil
+	}
 	if err != nil || !g.current.IsNoticeNew(sequence, notice) || stream.Cancelled.Contains(sequence) {
 		return err
 	}

@@ -30,6 +30,22 @@ var DropNotice = ir.Outcome{Verdict: ir.VerdictDeferred, Result: []byte{1}}
 // Both ends need rules version 4.
 var StorageNotice = ir.Outcome{Verdict: ir.VerdictDeferred, Result: []byte{2}}
 
+// AbsenceNotice is the outcome with which an acknowledgement names messages that no longer wait at the destination.
+// Both ends need rules version 5.
+var AbsenceNotice = ir.Outcome{Verdict: ir.VerdictDeferred, Result: []byte{3}}
+
+// HasRulesV5 reports whether both ends of stream have rules version 5.
+func HasRulesV5(context *block.Context, stream ir.Stream) bool {
+	return !context.HasRulesV1() && context.Registry.GetLedger(stream.Source).HasRulesV5() &&
+		context.Registry.GetLedger(stream.Destination).HasRulesV5()
+}
+
+// IsAbsenceNotice reports whether outcome is AbsenceNotice under the rules of the current block.
+func IsAbsenceNotice(context *block.Context, outcome ir.Outcome) bool {
+	return outcome.Verdict == AbsenceNotice.Verdict && bytes.Equal(outcome.Result, AbsenceNotice.Result) &&
+		context.HasRulesV5()
+}
+
 // IsDropNotice reports whether outcome is DropNotice under the rules of the current block.
 func IsDropNotice(context *block.Context, outcome ir.Outcome) bool {
 	return outcome.Verdict == DropNotice.Verdict && bytes.Equal(outcome.Result, DropNotice.Result) &&
