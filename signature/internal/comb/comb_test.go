@@ -131,3 +131,18 @@ func BenchmarkNewKeyTable(b *testing.B) {
 		NewKeyTable(*curve.ED25519_BASEPOINT_COMPRESSED)
 	}
 }
+
+// A table of zeros stands for an arithmetic error that gives a point with z = 0.
+func TestZeroDenominatorSatisfiesNoEquation(t *testing.T) {
+	broken := *getBaseTable()
+	broken.addends = make([]addend, len(broken.addends))
+	var signature [64]byte
+	signature[32] = 1
+	equations := []Equation{{Key: &broken, Signature: &signature, Challenge: [32]byte{1}}, {Key: getBaseTable(), Signature: &signature}}
+	CheckEquations(equations)
+	for index, equation := range equations {
+		if equation.IsSatisfied {
+			t.Errorf("equation %d accepts R = 0 and S = 1", index)
+		}
+	}
+}

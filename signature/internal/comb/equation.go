@@ -43,10 +43,10 @@ func CheckEquations(equations []Equation) {
 				equation.evaluate(&sums[index])
 			}
 		}
-		normalizePoints(sums[:len(chunk)])
+		isValid := normalizePoints(sums[:len(chunk)])
 		for index := range chunk {
 			equation := &chunk[index]
-			equation.IsSatisfied = equation.IsSatisfied && sums[index].encode() == [32]byte(equation.Signature[:32])
+			equation.IsSatisfied = isValid && equation.IsSatisfied && sums[index].encode() == [32]byte(equation.Signature[:32])
 		}
 	}
 }

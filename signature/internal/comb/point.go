@@ -108,7 +108,8 @@ func (p *point) setProducts(e, f, g, h *fp.Elt) {
 }
 
 // normalizePoints divides x and y of each point by its z, with one inversion. It leaves z and t undefined.
-func normalizePoints(points []point) {
+// If a z is 0, which the complete formulas never give, every point becomes (0, 0) and the result is false.
+func normalizePoints(points []point) (isValid bool) {
 	product := one
 	for index := range points {
 		points[index].t = product // of the earlier z
@@ -122,4 +123,5 @@ func normalizePoints(points []point) {
 		fp.Mul(&p.x, &p.x, &p.t)
 		fp.Mul(&p.y, &p.y, &p.t)
 	}
+	return !fp.IsZero(&product)
 }
