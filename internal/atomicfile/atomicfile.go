@@ -40,6 +40,18 @@ func replaceFile(path string, contents []byte, mode fs.FileMode) error {
 	return syncDirectory(directory)
 }
 
+// CreateEmpty durably creates the file at path unless it exists. Unlike Write, it keeps an existing file and its locks.
+func CreateEmpty(path string, mode fs.FileMode) error {
+	if err := CreateDirectory(filepath.Dir(path)); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, mode)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Close(), syncDirectory(filepath.Dir(path)))
+}
+
 // Commit syncs temporary and durably renames it to path, which is in the same directory.
 func Commit(temporary *os.File, path string) error {
 	if err := temporary.Sync(); err != nil {

@@ -14,7 +14,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/ledger/raftlog"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/storage"
 	"github.com/fallowmere/hopgate/internal/storage/snapshot"
@@ -113,7 +113,7 @@ type File struct {
 	// Checksum is the SHA-256 at the file's end.
 	Checksum ir.Hash `json:"checksum"`
 
-	position storage.Position
+	state raftlog.StoredState
 }
 
 // ProgressFunc receives the number of bytes that are processed.
@@ -137,23 +137,38 @@ func (w *countingWriter) Write(data []byte) (int, error) {
 type streamSink interface {
 	io.Writer
 	Seal() (storage.Position, error)
+	GetValue(key []byte) ([]byte, error)
 }
 
-// streamChecker is a streamSink that stores nothing.
-type streamChecker struct{ *snapshot.Decoder }
+// streamChecker is a streamSink that stores only the value of raftlog.TermSpansKey.
+type streamChecker struct {
+	*snapshot.Decoder
+	*discardingTarget
+}
 
 func newStreamChecker(header *Header) streamSink {
-	return streamChecker{snapshot.NewDecoder(discardingTarget{}, header.getIdentity(""))}
+	target := &discardingTarget{values: map[string][]byte{}}
+	return streamChecker{snapshot.NewDecoder(target, header.getIdentity("")), target}
 }
+
+func (c streamChecker) GetValue(key []byte) ([]byte, error) { return c.values[string(key)], nil }
 
 func (c streamChecker) Seal() (storage.Position, error) { return c.Finish() }
 
 // discardingTarget is a snapshot.Target and its queues, of which a Decoder calls only Append.
-type discardingTarget struct{ statemachine.Queue }
+type discardingTarget struct {
+	statemachine.Queue
+	values map[string][]byte
+}
 
-func (discardingTarget) Set(_, _ []byte)                                  {}
-func (t discardingTarget) RestoreQueue(string, uint64) statemachine.Queue { return t }
-func (discardingTarget) Append([]byte) uint64                             { return 0 }
+func (t *discardingTarget) Set(key, value []byte) {
+	if string(key) == raftlog.TermSpansKey {
+		t.values[string(key)] = bytes.Clone(value)
+	}
+}
+
+func (t *discardingTarget) RestoreQueue(string, uint64) statemachine.Queue { return t }
+func (*discardingTarget) Append([]byte) uint64                             { return 0 }
 
 // readContents reads a backup without its checksum, and passes the stream to the result of newSink.
 func readContents(ctx context.Context, input io.Reader, newSink func(*Header) streamSink, onProgress ProgressFunc) (*File, error) {
@@ -168,11 +183,16 @@ func readContents(ctx context.Context, input io.Reader, newSink func(*Header) st
 		return nil, err
 	}
 	file := &File{Header: header, Size: counter.byteCount + sha256.Size, Checksum: ir.Hash(hash.Sum(nil))}
-	if file.position, err = sink.Seal(); err != nil {
+	position, err := sink.Seal()
+	if err != nil {
 		return nil, err
 	}
-	height, blockTime, err := ledger.DecodeLastBlock(file.position)
-	file.Height, file.BlockTime = height, blockTime.Std().UTC()
+	encodedSpans, err := sink.GetValue([]byte(raftlog.TermSpansKey))
+	if err != nil {
+		return nil, err
+	}
+	file.state, err = raftlog.DecodeStoredState(position, encodedSpans)
+	file.Height, file.BlockTime = file.state.Height, file.state.Time.Std().UTC()
 	return file, err
 }
 

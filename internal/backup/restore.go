@@ -12,11 +12,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fallowmere/hopgate/internal/deploy"
-	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/keys"
 	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/internal/rollout"
-	"github.com/fallowmere/hopgate/internal/storage"
-	"github.com/fallowmere/hopgate/internal/storage/datadir"
 	"github.com/fallowmere/hopgate/internal/timeutil"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -38,7 +36,7 @@ type Restore struct {
 	Rollout rollout.Config
 	// Paths has one backup of each ledger, in any order.
 	Paths []string
-	// DiscardsDisks also replaces the disks that are as advanced as the backup.
+	// DiscardsDisks also replaces the disks that have every block of the backup.
 	DiscardsDisks bool
 	// SkipWitnesses lets the other ledgers serve without the restored ones, until ctx ends.
 	SkipWitnesses func(ctx context.Context)
@@ -54,6 +52,8 @@ type Target struct {
 	Kept      []string `json:"kept"`
 	// Remote names the replicas that run from other directories.
 	Remote []string `json:"remote"`
+	// Height is the last block that the ledger has kept. It is 0 until the ledger serves, or if no replica reports it.
+	Height uint64 `json:"height,omitempty"`
 
 	local []string
 }
@@ -74,6 +74,8 @@ type restoreRun struct {
 	directory netdir.Directory
 	current   *registry.Registry
 	targets   []*Target
+	// credentials are set only in the operator's directory.
+	credentials *keys.Credentials
 }
 
 // Run does the steps of the restore that belong to the directory. A host's directory installs the disks of its replicas
@@ -87,12 +89,16 @@ func (r *Restore) Run(ctx context.Context) (*Result, error) {
 	if !run.directory.IsOperator() {
 		return result, run.restoreHost(ctx)
 	}
+	var err error
+	if run.credentials, err = run.directory.LoadProcessCredentials(netdir.OperatorTool); err != nil {
+		return nil, err
+	}
 	if run.hasProgress(phaseFinished) && run.areAllServing(ctx) {
 		result.IsFinished, result.WasFinished = true, true
+		run.readHeights(ctx)
 		return result, nil
 	}
-	isResumed := run.hasProgress(phaseSigned)
-	var err error
+	isResumed := run.hasProgress(phaseSigned) && run.canResume(ctx)
 	if isResumed {
 		r.Rollout.Logf("The restore is signed already; continuing it.")
 		err = run.resumeRestore(ctx)
@@ -135,8 +141,8 @@ func (r *restoreRun) loadTargets(ctx context.Context) (err error) {
 				path, file.Ledger, strings.Join(r.Rollout.RestoredLedgers, ", "))
 		}
 		ids = slices.Delete(ids, index, index+1)
-		if refusal := r.current.CheckActive(file.LedgerID); refusal != nil {
-			return refusal
+		if r.current.GetPhase(file.LedgerID) == registry.PhaseRetired {
+			return r.current.CheckActive(file.LedgerID)
 		}
 		target := &Target{Backup: file}
 		for _, name := range r.current.GetValidators(file.LedgerID).Members {
@@ -161,11 +167,25 @@ const (
 	phaseFinished = "finished"
 	// phaseFailed means that the permit was spent, and that the ledger awaits another.
 	phaseFailed = "failed"
+	// phaseInstalled is the only phase in a host's directory. Its replicas report that record in their status.
+	phaseInstalled = "installed"
 )
 
 func (r *restoreRun) formatProgress(target *Target, phase string) string {
-	incarnation := r.current.GetLedger(target.Backup.LedgerID).Incarnation
-	return fmt.Sprintf("incarnation %d from %s: %s", incarnation, target.Backup.Checksum, phase)
+	return fmt.Sprintf("%s%s: %s", r.formatProgressPrefix(target), target.Backup.Checksum, phase)
+}
+
+func (r *restoreRun) formatProgressPrefix(target *Target) string {
+	return fmt.Sprintf("incarnation %d from ", r.current.GetLedger(target.Backup.LedgerID).Incarnation)
+}
+
+// canResume is false once no signed restore can be finished. `hopgate ledger finish-restore` may have spent its permit,
+// and a spent permit releases no replica that starts later.
+func (r *restoreRun) canResume(ctx context.Context) bool {
+	return slices.ContainsFunc(r.targets, func(target *Target) bool {
+		record := r.current.GetLedger(target.Backup.LedgerID)
+		return r.directory.HasRestorePermit(record.Name, record.Incarnation) || len(r.listStatuses(ctx, target)) > 0
+	})
 }
 
 // hasProgress reports whether the newest restore of every ledger is from these files, and in phase.
@@ -277,7 +297,7 @@ func (r *restoreRun) signRestore(ctx context.Context) error {
 }
 
 // resumeRestore starts the local replicas that do not run. They may have applied blocks of the new incarnation, so it
-// discards no disk that is as advanced as the backup.
+// discards no disk that has every block of the backup.
 func (r *restoreRun) resumeRestore(ctx context.Context) error {
 	r.DiscardsDisks = false
 	for _, target := range r.targets {
@@ -303,7 +323,7 @@ func (r *restoreRun) restoreHost(ctx context.Context) error {
 		return ir.Errorf(ir.CodeInvalidArgument, "%s is not the operator's directory, and has no replica of %s",
 			r.directory, strings.Join(r.Rollout.RestoredLedgers, ", "))
 	}
-	newest, err := deploy.LoadNewestRegistry(ctx, r.directory)
+	newest, err := deploy.FetchNewestRegistry(ctx, r.directory)
 	if err != nil {
 		return err
 	}
@@ -326,6 +346,10 @@ func (r *restoreRun) restoreHost(ctx context.Context) error {
 		return err
 	}
 	if err := r.replaceDisks(ctx); err != nil {
+		return err
+	}
+	r.current = newest
+	if err := r.saveProgress(phaseInstalled); err != nil {
 		return err
 	}
 	return r.startReplicas(ctx)
@@ -359,16 +383,13 @@ func (r *restoreRun) checkRemoteStopped(ctx context.Context, target *Target) err
 func (r *restoreRun) inspectDisks(target *Target) (originalCount int, err error) {
 	target.Installed, target.Kept = nil, nil
 	for _, name := range target.local {
-		path := r.directory.GetDataDirectory(name)
-		summary, err := datadir.Inspect(path, target.Backup.getIdentity(name))
-		if errors.Is(err, storage.ErrForeign) {
-			return 0, fmt.Errorf("%s: %w; move it away", path, err)
+		isKept, isOriginal, err := target.Backup.inspectDisk(r.directory.GetDataDirectory(name), name, r.DiscardsDisks)
+		if err != nil {
+			return 0, err
 		}
-		if err != nil || r.DiscardsDisks || !target.Backup.isCoveredBy(summary) {
+		if !isKept {
 			target.Installed = append(target.Installed, name)
-			continue
-		}
-		if target.Kept = append(target.Kept, name); !summary.IsCopy && ledger.CanServeInTerm(summary.Term) {
+		} else if target.Kept = append(target.Kept, name); isOriginal {
 			originalCount++
 		}
 	}
@@ -429,6 +450,11 @@ func (r *restoreRun) finishRestore(ctx context.Context) error {
 	r.Rollout.Logf("Waiting until the new incarnation serves. Every replica must be running.")
 	ctx, cancel := context.WithTimeout(ctx, serviceTimeout)
 	defer cancel()
+	for _, target := range r.targets {
+		if err := r.checkHostFiles(ctx, target); err != nil {
+			return err
+		}
+	}
 	err := deploy.FinishRestores(ctx, r.directory, r.Rollout.RestoredLedgers)
 	if ir.GetCode(err) == ir.CodeRolledBack { // The permit is spent, so the next call must sign another restore.
 		return errors.Join(fmt.Errorf("%w\nWith --from, repeat this command after that `hopgate down`", err), r.saveProgress(phaseFailed))
@@ -441,5 +467,6 @@ func (r *restoreRun) finishRestore(ctx context.Context) error {
 			return ir.Errorf(ir.CodeUnavailable, "the restored ledgers do not serve yet; check `hopgate health`, and repeat the command")
 		}
 	}
+	r.readHeights(ctx)
 	return r.saveProgress(phaseFinished)
 }

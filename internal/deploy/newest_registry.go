@@ -27,6 +27,22 @@ func LoadRegistryForList(
 			return saved, nil
 		}
 	}
+	return fetchRegistry(ctx, directory, saved, logf)
+}
+
+// FetchNewestRegistry is LoadNewestRegistry for a revision that may be too recent to have reached the directory's processes.
+func FetchNewestRegistry(ctx context.Context, directory netdir.Directory) (*registry.Registry, error) {
+	saved, err := directory.LoadRegistry()
+	if err != nil {
+		return nil, err
+	}
+	return fetchRegistry(ctx, directory, saved, func(string, ...any) {})
+}
+
+// fetchRegistry returns saved after the revisions of the sequencer and of other ledgers that answer.
+func fetchRegistry(
+	ctx context.Context, directory netdir.Directory, saved *registry.Registry, logf func(format string, arguments ...any),
+) (*registry.Registry, error) {
 	residency, err := directory.LoadResidency(saved)
 	if err != nil {
 		return nil, err
@@ -36,7 +52,7 @@ func LoadRegistryForList(
 	if probe != nil && (!directory.IsOperator() || residency.IsAnyHostDeployed()) {
 		connection := client.New(client.Config{Registry: saved, NewTLSConfig: probe.credentials.ClientConfig})
 		defer connection.Close()
-		newest, isConfirmed := connection.ConfirmRegistry(ctx)
+		newest, isConfirmed := connection.ConfirmRegistry(ctx, saved.GetSequencer().ID)
 		if !isConfirmed {
 			logf("warning: no ledger has answered, so the list lacks any change after revision %d", newest.Revision())
 		}

@@ -4,8 +4,6 @@ import (
 	"io"
 
 	"github.com/fallowmere/hopgate/internal/ledger/raftlog"
-	"github.com/fallowmere/hopgate/internal/storage"
-	"github.com/fallowmere/hopgate/ir"
 )
 
 // A stored state is a consistent backup with only final blocks: it ends with a whole entry, which is applied and proven.
@@ -29,10 +27,10 @@ func (r *Replica) OpenBackup(minIndex uint64) (io.ReadCloser, error) {
 	return nil, nil
 }
 
-// DecodeLastBlock returns the height and the time of the last block of the state at position.
-func DecodeLastBlock(position storage.Position) (height uint64, blockTime ir.Time, err error) {
-	state, err := raftlog.DecodeApplied(position)
-	return state.Height, state.Time, err
+// GetRestoredHeight returns the height of the last block from before the ledger's last applied restore, or 0.
+func (r *Replica) GetRestoredHeight() uint64 {
+	applied, _ := r.getIncarnations()
+	return r.termSpans.FindLastHeightBefore(applied.GetOffset())
 }
 
 // CanServeInTerm is false for the terms in which a group with too few original disks waits for a restore.

@@ -44,6 +44,10 @@ type ReplicaStatus struct {
 	AwaitsPermit bool `json:"awaits_permit,omitempty"`
 	// Incarnation is the last restore that a current replica has applied.
 	Incarnation ir.Incarnation `json:"incarnation,omitempty"`
+	// RestoredHeight is the last block from before that restore, or 0 if it is unknown.
+	RestoredHeight uint64 `json:"restored_height,omitempty"`
+	// RestoreProgress is the result of Directory.LoadRestoreProgress at the replica's start.
+	RestoreProgress string `json:"restore_progress,omitempty"`
 	// HasOriginalDisk is ledger.Replica.HasOriginalDisk.
 	HasOriginalDisk bool `json:"original_disk,omitempty"`
 	// IsDrained is set while the replica's host is drained.

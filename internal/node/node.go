@@ -102,7 +102,7 @@ func Run(ctx context.Context, config Config) error {
 	signal.Notify(n.signals, syscall.SIGUSR1, syscall.SIGUSR2)
 	defer signal.Stop(n.signals)
 	if n.DataDirectory != "" {
-		if err := n.DataDirectory.LinkBundle(n.Directory); err != nil {
+		if err := n.DataDirectory.LinkBundle(n.Directory, n.Name); err != nil {
 			return err
 		}
 		n.Directory = n.DataDirectory

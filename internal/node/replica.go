@@ -159,13 +159,14 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) api.Server 
 		GetStatistics: n.runtime.GetStatistics, GetCertificateExpiry: n.credentials.GetExpiry, GetLoad: n.loadMeter.GetMeanLoad,
 		GetBackupTime: func() time.Time { return n.Directory.LoadBackupTime(n.Name) },
 	}
-	processToken := rand.Uint64()
+	processToken, restoreProgress := rand.Uint64(), n.Directory.LoadRestoreProgress(n.newest.Load().GetLedgerName(id))
 	serveStatus := http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		var status ledger.Status
 		var witness string
+		var restoredHeight uint64
 		var awaitsClockSync, hasOriginalDisk bool
 		if err := n.runEvent(request.Context(), func() {
-			status, hasOriginalDisk = replica.GetStatus(), replica.HasOriginalDisk()
+			status, hasOriginalDisk, restoredHeight = replica.GetStatus(), replica.HasOriginalDisk(), replica.GetRestoredHeight()
 			if blockers := replica.ListBlockers(); len(blockers) > 0 && !blockers[0].AwaitsRestore() {
 				witness = n.newest.Load().GetLedgerName(blockers[0].Ledger)
 				awaitsClockSync = blockers[0].AwaitsClockSync()
@@ -181,7 +182,7 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) api.Server 
 			AwaitedWitness: witness, AwaitsRestore: status.AwaitsRestore, AwaitsClockSync: awaitsClockSync,
 			IsDiverged: status.Digests.DisputedHeight > 0, Incarnation: status.Incarnation, IsElected: status.LeaderName == n.Name,
 			FirstStartToken: status.FirstStartToken, AwaitsPermit: status.AwaitsPermit, ProcessToken: processToken,
-			HasOriginalDisk: hasOriginalDisk, IsDrained: n.isDrained.Load(),
+			HasOriginalDisk: hasOriginalDisk, IsDrained: n.isDrained.Load(), RestoredHeight: restoredHeight, RestoreProgress: restoreProgress,
 		})
 	})
 	return api.NewServer(api.Config{

@@ -1,6 +1,7 @@
 package registrycmd
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -55,8 +56,7 @@ func describeRestore(result *backup.Result, isOperator bool) string {
 		if len(target.Kept) > 0 {
 			lines = append(lines, "Disks that already have the backup's blocks or later ones: "+strings.Join(target.Kept, ", ")+".")
 		}
-		lines = append(lines, fmt.Sprintf("May be lost: all that %s saved or executed after block %d, since %s (%s ago).",
-			file.Ledger, file.Height, file.TakenAt.Format(time.RFC3339), time.Since(file.TakenAt).Round(time.Second)))
+		lines = append(lines, describeLoss(target))
 		if result.IsFinished {
 			lines = append(lines, fmt.Sprintf("%[1]s serves again. `hopgate ledger losses %[1]s` lists the IDs to reconcile. It refuses "+
 				"ordered sends and unknown idempotency keys until `hopgate ledger reconcile %[1]s`.", file.Ledger))
@@ -76,4 +76,20 @@ func describeRestore(result *backup.Result, isOperator bool) string {
 		lines = append(lines, "This host is ready. Once all hosts are, repeat the command in the operator's directory.")
 	}
 	return strings.Join(lines, "\n")
+}
+
+func describeLoss(target *backup.Target) string {
+	file := target.Backup
+	height := cmp.Or(target.Height, file.Height)
+	loss := fmt.Sprintf("May be lost: all that %s saved or executed after block %d", file.Ledger, height)
+	if height < file.Height {
+		return fmt.Sprintf("%s. It has NOT continued from %s, which ends with block %d; to return to that, restore it again "+
+			"with --discard-disks.", loss, file.Path, file.Height)
+	}
+	if height > file.Height {
+		loss += fmt.Sprintf(", the last of a disk that was newer than the backup's block %d, and at most all", file.Height)
+	} else {
+		loss += ","
+	}
+	return fmt.Sprintf("%s since %s (%s ago).", loss, file.TakenAt.Format(time.RFC3339), time.Since(file.TakenAt).Round(time.Second))
 }

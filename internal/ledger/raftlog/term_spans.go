@@ -69,3 +69,13 @@ func DecodeTermSpans(data []byte) TermSpans {
 	}
 	return spans
 }
+
+// FindLastHeightBefore returns the height of the last block that a leader of a term below endTerm may have served, or 0.
+func (s TermSpans) FindLastHeightBefore(endTerm uint64) uint64 {
+	for _, span := range slices.Backward(s) {
+		if span.term < endTerm && !IsUnverifiedTerm(span.term) {
+			return span.LastHeight
+		}
+	}
+	return 0
+}

@@ -3,6 +3,9 @@ package datadir
 import (
 	"cmp"
 	"errors"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fallowmere/hopgate/internal/storage"
 	"github.com/fallowmere/hopgate/internal/storage/diskfile"
@@ -11,27 +14,21 @@ import (
 
 // Summary is what recovery uses of a disk.
 type Summary struct {
-	// LastIndex and LastTerm are those of the log's last entry, and Term is that of its hard state.
-	LastIndex, LastTerm, Term uint64
-	HasLostData, IsCopy       bool
+	// Term is that of the log's hard state.
+	Term                uint64
+	HasLostData, IsCopy bool
 }
 
-// Summarize returns the Summary of an open disk.
-func Summarize(disk storage.Disk) Summary {
-	return summarizeLog(disk.Log(), disk.HasLostData(), disk.IsCopy())
-}
+// unlockedFS lets Pebble open a database of which another process may hold the lock.
+type unlockedFS struct{ vfs.FS }
 
-func summarizeLog(log storage.Log, hasLostData, isCopy bool) Summary {
-	index := log.GetLastIndex()
-	return Summary{
-		LastIndex: index, LastTerm: log.GetTerm(index), Term: log.GetHardState().Term, HasLostData: hasLostData, IsCopy: isCopy,
-	}
-}
+func (unlockedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
 
-// Inspect returns the Summary of directory without a lock or a write, and does not read the state. It fails with
-// ErrForeign for another owner than identity. While a replica writes the directory, it may fail spuriously.
-func Inspect(directory string, identity storage.Identity) (Summary, error) {
-	options := Options{Identity: identity, isReadOnly: true}.applyDefaults()
+// Inspect returns the Summary of directory without a lock or a write, and passes its log and its state to read unless it
+// has none. It fails with ErrForeign for another owner than identity. While a replica writes the directory, it may fail
+// spuriously.
+func Inspect(directory string, identity storage.Identity, read func(storage.Log, storage.State) error) (Summary, error) {
+	options := Options{Identity: identity, isReadOnly: true, fs: unlockedFS{vfs.Default}}.applyDefaults()
 	disk := &fileDisk{options: options, generations: diskfile.Numbered{FS: options.fs, Directory: directory, Suffix: ".generation"}}
 	stored, err := readManifest(options.fs, directory)
 	if err = cmp.Or(err, stored.checkOwner(identity)); err != nil || stored.generation == 0 {
@@ -42,10 +39,12 @@ func Inspect(directory string, identity storage.Identity) (Summary, error) {
 	if err := errors.Join(originErr, disk.readLostDataMark(path)); err != nil {
 		return Summary{}, err
 	}
-	log, err := wal.Open(options.getLogOptions(path))
-	if err != nil {
+	if disk.log, err = wal.Open(options.getLogOptions(path)); err != nil {
 		return Summary{}, err
 	}
-	summary := summarizeLog(log, disk.hasLostData, origin.isCopy())
-	return summary, log.Close()
+	if disk.state, err = openState(path, options); err == nil {
+		err = storage.CatchFault(func() error { return read(disk.log, disk.state) })
+	}
+	summary := Summary{Term: disk.log.GetHardState().Term, HasLostData: disk.hasLostData, IsCopy: origin.isCopy()}
+	return summary, errors.Join(err, disk.closeGeneration())
 }

@@ -140,7 +140,7 @@ func TestVolumeGetsTheNewerRevisionsOfItsBundle(t *testing.T) {
 	oldBundle := writeLocalBundle(t, network)
 	network.MustRun("client", "add", "shop")
 	for index, bundle := range []netdir.Directory{oldBundle, writeLocalBundle(t, network), oldBundle} {
-		network.RequireNoError(volume.LinkBundle(bundle))
+		network.RequireNoError(volume.LinkBundle(bundle, "a-r1"))
 		saved, err := volume.LoadRegistry()
 		network.RequireNoError(err)
 		if expected := uint64(min(index, 1)); saved.Revision() != expected {

@@ -166,7 +166,6 @@ func TestRestoreFromAFileOnSeveralHosts(t *testing.T) {
 	var commands errgroup.Group
 	for _, name := range listReplicas("b") {
 		host := d.getHost(name)
-		testnet.WaitUntil(t, "the host has the restore", func() bool { return host.LoadRegistry().Revision() > 0 })
 		commands.Go(host.NewCommand(t.Context(), restore...).Run)
 	}
 	d.RequireNoError(commands.Wait())

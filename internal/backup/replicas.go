@@ -1,0 +1,73 @@
+package backup
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/fallowmere/hopgate/internal/deploy"
+	"github.com/fallowmere/hopgate/internal/netdir"
+	"github.com/fallowmere/hopgate/internal/timeutil"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// listStatuses returns the statuses of the target's replicas that answer. It needs the operator's directory.
+func (r *restoreRun) listStatuses(ctx context.Context, target *Target) []netdir.ReplicaStatus {
+	return deploy.ListReplicaStatuses(ctx, r.credentials, r.current, target.Backup.LedgerID)
+}
+
+// checkHostFiles fails if a host has installed another file than the target's. It waits until the ledger has elected
+// a leader or all its replicas answer, and until one has the backup's height: a host with an earlier release, or one
+// that was started with `hopgate up`, reports no file.
+func (r *restoreRun) checkHostFiles(ctx context.Context, target *Target) error {
+	if len(target.Remote) == 0 {
+		return nil
+	}
+	file, maxHeight := target.Backup, uint64(0)
+	// A leader on another file would replace each disk that gets this one, so all replicas must stop first.
+	remedy := "run `hopgate down " + file.Ledger + "` on each of its hosts, then this command with a copy of that file on each, " +
+		"and then repeat it here"
+	for ; ctx.Err() == nil; timeutil.Sleep(ctx, servicePollInterval) {
+		var mismatched []string
+		openCount, hasLeader := 0, false
+		for _, status := range r.listStatuses(ctx, target) {
+			if r.hasOtherFile(target, &status) {
+				mismatched = append(mismatched, status.Name)
+			}
+			if status.GetProcessIdentity() != "" {
+				openCount++
+			}
+			maxHeight, hasLeader = max(maxHeight, status.Height), hasLeader || status.IsElected || status.Leader
+		}
+		if len(mismatched) > 0 {
+			slices.Sort(mismatched)
+			return ir.Errorf(ir.CodeInvalidArgument, "the hosts of %s have installed another backup than %s, so the "+
+				"restore is not finished; %s", strings.Join(mismatched, ", "), file.Path, remedy)
+		}
+		if maxHeight >= file.Height && (hasLeader || openCount == len(target.local)+len(target.Remote)) {
+			return nil
+		}
+	}
+	return ir.Errorf(ir.CodeUnavailable, "%s has not started with block %d of %s, and the highest block of its replicas is %d; %s",
+		file.Ledger, file.Height, file.Path, maxHeight, remedy)
+}
+
+// hasOtherFile reports whether the replica with status waits for the target's restore on a disk from another file.
+func (r *restoreRun) hasOtherFile(target *Target, status *netdir.ReplicaStatus) bool {
+	hasStarted := status.Incarnation >= r.current.GetLedger(target.Backup.LedgerID).Incarnation && !status.AwaitsRestore
+	return !hasStarted && slices.Contains(target.Remote, status.Name) &&
+		strings.HasPrefix(status.RestoreProgress, r.formatProgressPrefix(target)) &&
+		status.RestoreProgress != r.formatProgress(target, phaseInstalled)
+}
+
+// readHeights sets the Height of each target, whose ledger serves.
+func (r *restoreRun) readHeights(ctx context.Context) {
+	for _, target := range r.targets {
+		incarnation := r.current.GetLedger(target.Backup.LedgerID).Incarnation
+		for _, status := range r.listStatuses(ctx, target) {
+			if status.Incarnation == incarnation {
+				target.Height = max(target.Height, status.RestoredHeight)
+			}
+		}
+	}
+}
