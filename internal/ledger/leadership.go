@@ -77,7 +77,7 @@ func (r *Replica) handleTick(lateness time.Duration) {
 	if r.stalls.CheckLogWrite() {
 		r.handOverAfterStall("a log write")
 	}
-	if r.stalls.CheckApplying(r.applied.Height, len(r.pipeline.blocks) > 0 && r.needsStoredProof(r.pipeline.blocks[0])) {
+	if r.stalls.CheckApplying(r.applied.Height, r.isStoringProof()) {
 		r.handOverAfterStall("applying")
 	}
 	if r.stalls.CheckLateness(lateness, r.env.Elapsed()) {

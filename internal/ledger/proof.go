@@ -2,9 +2,16 @@ package ledger
 
 import (
 	"slices"
+	"sort"
+	"time"
 
+	"github.com/fallowmere/hopgate/internal/ledger/eventloop"
 	"github.com/fallowmere/hopgate/ir"
 )
+
+// minProofWriteLead, plus twice the duration of the last log write, is how long before a block's finality its proven
+// index gets a write of its own. It is below commitLead, so that the next append of a busy log usually comes first.
+const minProofWriteLead = 20 * time.Millisecond
 
 // replicateProvenIndex keeps a barrier in progress while the leader's blocks need one.
 func (r *Replica) replicateProvenIndex() {
@@ -28,6 +35,42 @@ func (r *Replica) replicateProvenIndex() {
 // needsStoredProof reports whether this leader must not apply its own committed block yet.
 func (r *Replica) needsStoredProof(pending *pendingBlock) bool {
 	return r.proof.AwaitsBarrier(pending.position.Index) && pending.isServiceBlock()
+}
+
+// storeProvenIndex starts a log write if no append has stored the proven index of a service block that is applied or
+// about to be final. It returns the quorum's time at which that may be necessary next.
+func (r *Replica) storeProvenIndex() (wake time.Duration) {
+	storedIndex, provenIndex := r.node.GetStoredProvenIndex(), r.proof.GetIndex()
+	if storedIndex >= provenIndex || r.node.IsWriting() {
+		return eventloop.Never
+	}
+	if r.pipeline.appliedServiceIndex <= storedIndex {
+		blocks := r.pipeline.blocks
+		blocks = blocks[sort.Search(len(blocks), func(offset int) bool { return blocks[offset].position.Index > storedIndex }):]
+		first := slices.IndexFunc(blocks, (*pendingBlock).isServiceBlock)
+		if first < 0 || blocks[first].position.Index > provenIndex {
+			return eventloop.Never
+		}
+		if dueAt := blocks[first].finalAt - minProofWriteLead - 2*r.node.GetLastWriteDuration(); dueAt > r.clock.GetQuorumTime() {
+			return dueAt
+		}
+	}
+	r.node.ProbeDisk()
+	return eventloop.Never
+}
+
+// awaitsProofWrite reports whether a restore from this replica's disk alone would still drop a block of the current
+// term. A block of an earlier term does not wait, because its proof may need the new leader's service.
+func (r *Replica) awaitsProofWrite(pending *pendingBlock) bool {
+	return pending.position.Index > r.node.GetStoredProvenIndex() && pending.position.Index <= r.proof.GetIndex() &&
+		pending.position.Term == r.node.GetTerm() && pending.isServiceBlock()
+}
+
+// isStoringProof reports whether the next block waits for a barrier, or for a log write of the usual duration.
+func (r *Replica) isStoringProof() bool {
+	blocks := r.pipeline.blocks
+	return len(blocks) > 0 && (r.needsStoredProof(blocks[0]) ||
+		r.awaitsProofWrite(blocks[0]) && r.node.GetWriteAge() < 2*r.node.GetLastWriteDuration())
 }
 
 // takeUnprovenWaiters precedes the end of the leadership, after which the replica applies every committed block.

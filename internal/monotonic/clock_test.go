@@ -3,6 +3,8 @@ package monotonic
 import (
 	"testing"
 	"time"
+
+	"github.com/fallowmere/hopgate/internal/knownissue"
 )
 
 // machine has a raw clock, and a system clock with another rate.
@@ -65,4 +67,14 @@ func TestPreemptionDuringASampleLosesNoTime(t *testing.T) {
 	if elapsed := clock.Elapsed(); elapsed != m.system {
 		t.Errorf("the clock has counted %s of %s", elapsed, m.system)
 	}
+}
+
+// The clock lags until its next sample, and then catches up.
+func TestKnownIssueEndOfASlewShortensADelay(t *testing.T) {
+	m := &machine{}
+	clock := m.newClock()
+	m.runFor(t, clock, 930*time.Millisecond, time.Millisecond, 83_333)
+	m.runFor(t, clock, 90*time.Millisecond, time.Millisecond, 0)
+	counted := m.runFor(t, clock, 400*time.Millisecond, time.Millisecond, 0)
+	knownissue.Expect(t, counted > 401*time.Millisecond, "400 ms that begin just after a slew count as "+counted.String())
 }

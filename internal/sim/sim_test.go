@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/arena"
-	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/sim"
 )
 
@@ -83,19 +82,13 @@ func TestRegressionSeeds(t *testing.T) {
 		212:   "a leader with a permit entered the restore's term before it dropped its unproven blocks",
 		542:   "a recovered path was not tried until dead paths had failed as often",
 		880:   "ordered messages in several route groups took one round trip of a slow path each",
+		2168:  "a restore dropped the last block of copies that had run",
 		21783: "a relayer resubmitted a vanishing batch without backoff",
 	} {
 		if result := sim.Run(seed, nil); len(result.Failures) > 0 {
 			t.Errorf("%s:\n%s", bug, result.FormatFailures())
 		}
 	}
-}
-
-// A change of the product can change this seed's schedule. journal/bugs/restore/restore-drops-last-block-of-copies.md has the steps.
-func TestKnownIssueRestoreDropsTheLastBlockOfItsCopies(t *testing.T) {
-	result := sim.RunWithOptions(2168, sim.Options{RulesVersion: 4})
-	hasOccurred := slices.ContainsFunc(result.Failures, func(failure sim.Failure) bool { return failure.Check == sim.CheckDigest })
-	knownissue.Expect(t, hasOccurred, "a restore drops a final block that the copied disks have")
 }
 
 func TestSeedsReplayExactly(t *testing.T) {

@@ -16,6 +16,8 @@ type writer struct {
 	isWriting bool
 	// writeStartedAt is the monotonic time at which isWriting was last set.
 	writeStartedAt time.Duration
+	// lastWriteDuration is the duration of the last finished write.
+	lastWriteDuration time.Duration
 	// writtenIndex is the last entry that was durable when the last write ended.
 	writtenIndex uint64
 	// unchangedIndex is the last entry before those of the write in progress.
@@ -46,19 +48,25 @@ func (n *Node) GetWriteAge() time.Duration {
 	return n.env.Elapsed() - n.writeStartedAt
 }
 
+// GetLastWriteDuration returns the duration of the last finished log write, or 0.
+func (n *Node) GetLastWriteDuration() time.Duration { return n.lastWriteDuration }
+
 // GetWrittenIndex returns the last entry that was durable when the last write ended.
 func (n *Node) GetWrittenIndex() uint64 { return n.writtenIndex }
 
 // GetQueuedResponseCount returns the number of messages that wait for the next log write.
 func (n *Node) GetQueuedResponseCount() int { return len(n.queued.responses) }
 
-// ProbeDisk starts a log write unless one is in progress.
+// ProbeDisk starts a log write unless one is in progress. Like every write, it stores the proven index.
 func (n *Node) ProbeDisk() {
 	if !n.isWriting {
 		n.queued.needsSync = true
 		n.startLogWrite()
 	}
 }
+
+// GetStoredProvenIndex returns the proven index that a crash would keep.
+func (n *Node) GetStoredProvenIndex() uint64 { return n.writtenState.Commit }
 
 // logWrite is one fsync and the messages that may be delivered after it.
 type logWrite struct {
@@ -108,6 +116,7 @@ func (n *Node) startLogWrite() {
 	if n.isWriting {
 		return
 	}
+	n.acceptedState.Commit = n.listener.GetProvenIndex()
 	write := n.queued
 	state := n.acceptedState
 	log := n.log
@@ -127,7 +136,8 @@ func (n *Node) startLogWrite() {
 		}
 		isVote := !hasSameVote(n.writtenState, state)
 		n.isWriting, n.writtenState, n.writtenIndex = false, state, n.GetLastIssuedIndex()
-		n.listener.HandleWriteEnd(n.env.Elapsed()-n.writeStartedAt, isVote)
+		n.lastWriteDuration = n.env.Elapsed() - n.writeStartedAt
+		n.listener.HandleWriteEnd(n.lastWriteDuration, isVote)
 		n.deliverResponses(write.responses)
 		n.listener.HandleWriteGap()
 		n.startLogWrite()

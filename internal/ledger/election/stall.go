@@ -62,13 +62,13 @@ func (d *StallDetector) CheckLogWrite() (isStalled bool) {
 }
 
 // CheckApplying detects maxStalledTickCount ticks at one appliedHeight, in each of which a responsive follower had
-// applied a later block. A tick with awaitsBarrier does not count: a successor would wait too, and CheckLogWrite covers
-// the leader's own write of the barrier.
-func (d *StallDetector) CheckApplying(appliedHeight uint64, awaitsBarrier bool) (isStalled bool) {
+// applied a later block. A tick with isStoringProof does not count: a successor would wait too, and CheckLogWrite covers
+// a leader whose writes are slower than a majority's.
+func (d *StallDetector) CheckApplying(appliedHeight uint64, isStoringProof bool) (isStalled bool) {
 	isBehind := slices.ContainsFunc(d.group.Peers, func(peer *group.Member) bool {
 		return d.node.GetFollower(peer).SilentTickCount <= consensus.MaxSilentTickCount && peer.AppliedHeight > appliedHeight
 	})
-	if !isBehind || awaitsBarrier || d.tickHeight != appliedHeight {
+	if !isBehind || isStoringProof || d.tickHeight != appliedHeight {
 		d.tickHeight, d.unappliedTickCount = appliedHeight, 0
 		return false
 	}

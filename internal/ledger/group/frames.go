@@ -21,7 +21,8 @@ const (
 	FrameToAgent
 	// FrameLostData precedes a poll's answer while the sender's disk reports HasLostData.
 	FrameLostData
-	_ // Reserved.
+	// FrameProvenPosition precedes the poll's answer of a member that does not serve, and describes its service blocks.
+	FrameProvenPosition
 	FrameLogAnswer
 	// FrameReceiving tells a leader that a part of one of its frames has arrived.
 	FrameReceiving

@@ -29,6 +29,9 @@ func IsCompatibleIncarnation(incarnation uint64) bool { return incarnation%4 == 
 // AcceptsCopyFrames is false for a member of release 635ed7f, which lacks the frames from FrameCopyPollReply on.
 func (m *Member) AcceptsCopyFrames() bool { return m.Incarnation%8 == 0 }
 
+// AcceptsProvenPosition is false for a member of release 54749450 or earlier, which lacks FrameProvenPosition.
+func (m *Member) AcceptsProvenPosition() bool { return m.Incarnation%16 == 0 }
+
 // Group is the members of a ledger. Its fields do not change.
 type Group struct {
 	Ledger ir.LedgerID

@@ -16,6 +16,9 @@ import (
 // applied in memory only: the stored state and the stored commit index do not pass the proven index. If the leader's
 // wait ends, its first block proves them. If it gets a restore instead, the group drops them.
 //
+// A replica applies a service block of its term only once its log has stored a proven index for it, so that a restore
+// keeps what a surviving disk has shown. Members also pass the index on, so that it outlasts the disks that had it.
+//
 // A service block is one without PrecedesService, and shares its entry only with others. Other entries have no effect
 // that a lost block can contradict.
 
@@ -36,6 +39,9 @@ type Proof struct {
 	servingTerm uint64
 	// leaderIndex is the proven index that the current leader has reported, or 0.
 	leaderIndex uint64
+	// servicePosition is the last entry with service blocks up to scannedIndex, or zero if the log has none.
+	servicePosition raftlog.Position
+	scannedIndex    uint64
 }
 
 // New returns the proof of the log of node, of a machine with or without witnesses. Its index starts at 0.
@@ -94,10 +100,12 @@ func (p *Proof) FindUnprovenTerm(lastIndex uint64) uint64 {
 	return 0
 }
 
-// ReportProvenIndex lets the followers that still receive entries of earlier terms commit their states meanwhile.
+// ReportProvenIndex lets the followers that still receive entries of earlier terms commit their states meanwhile. Until
+// this leader serves, its commit index proves nothing, so it reports to all.
 func (p *Proof) ReportProvenIndex() {
+	isWaiting := p.hasWitnesses && p.servingTerm != p.node.GetTerm()
 	p.node.VisitProgress(func(peer *group.Member, progress consensus.Progress) {
-		if p.node.GetFollower(peer).HasResponded && progress.Match < p.node.GetTermStartIndex() {
+		if p.node.GetFollower(peer).HasResponded && (isWaiting || progress.Match < p.node.GetTermStartIndex()) {
 			p.env.Send(peer.Name, wire.AppendUint(p.group.StartFrame(peer, group.FrameProvenIndex, 0), p.index))
 		}
 	})
@@ -112,4 +120,34 @@ func (p *Proof) ReceiveProvenIndex(peer *group.Member, reader *wire.Reader) erro
 	p.leaderIndex = index
 	p.AdvanceProvenIndex(nil)
 	return nil
+}
+
+// A group that returns to snapshots reuses terms while it waits, so a survivor may have an uncommitted block at the
+// position of one of its entries. An answer to a poll therefore proves only service blocks of the member that answers.
+
+// SendProvenPosition tells a polling peer the last proven entry with service blocks, and the term of the last one in
+// the log. A current member of a term that has served sends nothing, because its leader proves more.
+func (p *Proof) SendProvenPosition(peer *group.Member, isCurrent bool) {
+	if !peer.AcceptsProvenPosition() || isCurrent && p.servingTerm == p.node.GetTerm() {
+		return
+	}
+	for index := p.index; index > max(p.scannedIndex, p.log.GetBaseIndex()); index-- {
+		if entry := p.log.ReadEntry(index); hasServiceBlocks(entry) {
+			p.servicePosition = raftlog.GetEntryPosition(entry)
+			break
+		}
+	}
+	p.scannedIndex = p.index
+	serviceTerm := max(p.servicePosition.Term, p.FindUnprovenTerm(p.log.GetLast().Index))
+	p.env.Send(peer.Name, wire.AppendUint(p.servicePosition.Append(p.group.StartFrame(peer, group.FrameProvenPosition, 0)), serviceTerm))
+}
+
+// ReceiveProvenPosition handles a group.FrameProvenPosition on a replica that has not joined its group. serviceTerm is 0
+// if the sender's log has no service block after its base.
+func (p *Proof) ReceiveProvenPosition(reader *wire.Reader) (serviceTerm uint64, err error) {
+	position, serviceTerm := raftlog.ReadPosition(reader), reader.Bounded(raftlog.MaxValue)
+	if err = reader.Finish(); err == nil && p.log.Contains(position) {
+		p.RaiseIndex(position.Index)
+	}
+	return serviceTerm, err
 }

@@ -30,9 +30,9 @@ func (r *Recovery) AbandonDisk(term uint64) {
 	})
 }
 
-// DrawIncarnation gives this replica a multiple of 8 other than 0. See group.Member.AcceptsCopyFrames.
+// DrawIncarnation gives this replica a multiple of 16 other than 0. See group.Member.AcceptsProvenPosition.
 func (r *Recovery) DrawIncarnation() {
-	r.group.Self.Incarnation = (r.env.Random().Uint64()^uint64(r.env.Now().UnixNano()))&^7 | 8
+	r.group.Self.Incarnation = (r.env.Random().Uint64()^uint64(r.env.Now().UnixNano()))&^15 | 16
 }
 
 // ResetDisk sets corrupt data aside and recovers from the peers.

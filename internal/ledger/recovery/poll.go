@@ -24,6 +24,8 @@ type pollAnswer struct {
 	resetTerm uint64
 	// isCopy is the disk's IsCopy.
 	isCopy bool
+	// hasNotServed is set if the log is known to have no service block in the term of its last entry.
+	hasNotServed bool
 }
 
 func (a pollAnswer) countsAsEmpty(floor raftlog.Position) bool {
@@ -124,6 +126,7 @@ func (r *Recovery) receivePoll(peer *group.Member, reader *wire.Reader) error {
 	if applied, known := r.lifecycle.GetIncarnations(); known > applied && r.log.GetLast().Index > 0 {
 		r.env.Send(peer.Name, wire.AppendUint(r.group.StartFrame(peer, group.FrameKnownRestore, 0), known.GetOffset()))
 	}
+	r.proof.SendProvenPosition(peer, r.isCurrent)
 	kind, indexField := group.FramePollReply, []byte(nil)
 	if index := r.node.GetDurableIndex(); r.config.Disk.IsCopy() && peer.AcceptsCopyFrames() {
 		kind, indexField = group.FrameCopyPollReply, wire.AppendUint(nil, index)
@@ -160,6 +163,8 @@ func (r *Recovery) receivePollReply(peer *group.Member, kind byte, reader *wire.
 	if answer.isEmpty = answer.term == 0 || r.peers[peer.Index].hasLostData; r.peers[peer.Index].hasLostData {
 		answer.resetTerm = r.peers[peer.Index].resetTerm
 	}
+	answer.hasNotServed = r.peers[peer.Index].serviceTerm > 0 && r.peers[peer.Index].serviceTerm < answer.last.Term
+	r.peers[peer.Index].serviceTerm = 0
 	if answer.round >= firstDiskRound {
 		r.receiveDiskAnswer(peer, answer)
 		return nil

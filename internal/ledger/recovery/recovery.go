@@ -83,6 +83,8 @@ type peerState struct {
 	resetTerm uint64
 	// restoreTerm is the first term of the ledger's incarnation in the member's last group.FrameKnownRestore, or 0.
 	restoreTerm uint64
+	// serviceTerm is that of a group.FrameProvenPosition, until the answer that follows it.
+	serviceTerm uint64
 	// fenceIndex is the first entry that this leader has created after the member asked to recover, or 0.
 	fenceIndex   uint64
 	isFenceAsked bool
@@ -130,6 +132,10 @@ func (r *Recovery) ReceiveFrame(peer *group.Member, kind byte, reader *wire.Read
 	case group.FrameFence:
 		if isForThisIncarnation {
 			err = r.receiveFence(reader)
+		}
+	case group.FrameProvenPosition:
+		if isForThisIncarnation && !r.node.IsJoined() {
+			known.serviceTerm, err = r.proof.ReceiveProvenPosition(reader)
 		}
 	case group.FrameKnownRestore:
 		known.restoreTerm = reader.Bounded(raftlog.MaxValue)

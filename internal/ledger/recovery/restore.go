@@ -119,11 +119,13 @@ func (r *Recovery) followRestore() bool {
 func (r *Recovery) getProvenIndex(restoreTerm uint64) uint64 {
 	last := r.log.GetLast()
 	var indices []uint64
+	hasOwnTermBlock := r.proof.FindUnprovenTerm(last.Index) == last.Term
 	for index, answer := range r.answers {
 		if index == r.group.Self.Index {
 			answer = pollAnswer{term: r.node.GetTerm(), last: last, durableIndex: r.node.GetDurableIndex()}
 		}
-		if answer.last.Term == last.Term && (answer.term == last.Term || answer.term >= restoreTerm) {
+		isReusedTerm := hasOwnTermBlock && answer.hasNotServed
+		if answer.last.Term == last.Term && !isReusedTerm && (answer.term == last.Term || answer.term >= restoreTerm) {
 			indices = append(indices, answer.durableIndex)
 		}
 	}
