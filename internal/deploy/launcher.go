@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -88,10 +89,33 @@ func newLauncher(directory netdir.Directory, options Options) (*launcher, error)
 				"--lost-replicas has %q, expected the names of replicas, together with --force-recovery", lost)
 		}
 	}
+	if l.ForceRecovery {
+		l.LostReplicas = slices.Concat(l.LostReplicas, l.listDisklessReplicas())
+	}
 	if l.probe, err = newProber(directory, l.current); err != nil {
 		return nil, err
 	}
 	return l, os.MkdirAll(directory.GetLogDirectory(), 0o700)
+}
+
+// listDisklessReplicas returns the unselected replicas of restored ledgers that run from the directory, and whose data
+// is gone. They would answer as empty disks, so a forced recovery need not wait for them.
+func (l *launcher) listDisklessReplicas() (names []string) {
+	residency, err := l.directory.LoadResidency(l.current)
+	if err != nil {
+		return nil
+	}
+	for _, record := range l.current.Records().Ledgers {
+		for _, name := range l.current.GetValidators(record.ID).Members {
+			isSelected := slices.ContainsFunc(l.processes, func(process registry.Process) bool { return process.Name == name })
+			_, err := os.Stat(l.directory.GetDataDirectory(name))
+			if record.Incarnation > 0 && !isSelected && errors.Is(err, os.ErrNotExist) && l.directory.HasProcessRun(name) &&
+				residency.CheckProcess(l.current.GetProcess(name)) == nil {
+				names = append(names, name)
+			}
+		}
+	}
+	return names
 }
 
 // CheckPorts fails if a port of processes cannot be opened on this machine.

@@ -156,3 +156,24 @@ func TestPollProvesNoBlockAtAReusedPosition(t *testing.T) {
 		}
 	})
 }
+
+// The backups are copies, or snapshots that look like originals.
+func TestForcedRestoreWaitsForAnIntactSurvivor(t *testing.T) {
+	runSeeds(t, 8, func(t *testing.T, seed uint64) {
+		g := newTestGroup(t, seed, 4+int(seed/2%4), nil)
+		backup := g.backUp()
+		g.checkConvergence()
+		g.closeReplicas(g.replicas...)
+		restored := g.replicas[1:]
+		for _, replica := range restored {
+			if replica.disk = backup.disks[replica]; seed%2 == 0 {
+				replica.disk = replica.disk.CopyFiles()
+			}
+			replica.knownIncarnation, replica.isForced = 1, true
+		}
+		g.start(restored...)
+		g.requireNoLeader("the silent member has the only copy of a final block")
+		g.start(g.replicas[0])
+		g.checkConvergence()
+	})
+}

@@ -11,6 +11,7 @@ import (
 func TestForcedRestoreReportsTheWaitForATruncation(t *testing.T) {
 	g := newTestGroup(t, 1, 4, nil)
 	g.rollBack(g.backUp(), g.replicas...)
+	g.config.LostReplicas = getNames(g.replicas[3])
 	for _, replica := range g.replicas[:2] {
 		replica.knownIncarnation, replica.isForced = 1, true
 	}

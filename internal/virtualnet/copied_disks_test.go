@@ -346,7 +346,7 @@ func TestForcedRecoveryServesFromCopies(t *testing.T) {
 	}
 }
 
-func TestForcedCopiesWaitForASilentOriginalUnlessTheyAreRestored(t *testing.T) {
+func TestForcedCopiesWaitForASilentOriginal(t *testing.T) {
 	for _, isRestored := range []bool{false, true} {
 		t.Run(fmt.Sprintf("isRestored=%t", isRestored), func(t *testing.T) {
 			t.Parallel()
@@ -365,12 +365,14 @@ func TestForcedCopiesWaitForASilentOriginalUnlessTheyAreRestored(t *testing.T) {
 			}
 			n.isForced = true
 			n.restartFrom(copies)
-			isServing := n.World.RunUntil(func() bool { return n.GetLeader(alpha) != "" }, time.Minute)
-			if isServing != isRestored {
-				t.Fatalf("alpha serves without %s: %t, expected %t", replicas[4], isServing, isRestored)
+			if n.World.RunUntil(func() bool { return n.GetLeader(alpha) != "" }, time.Minute) {
+				t.Fatalf("alpha serves without %s", replicas[4])
 			}
-			if !isRestored {
-				n.Start(replicas[4])
+			if n.Start(replicas[4]); isRestored {
+				last.Sequence++
+				n.startAll(n.listRelayers())
+				n.requireRestoreWithout(last)
+			} else {
 				n.requireSaved(last)
 			}
 		})

@@ -96,9 +96,8 @@ func (r *Recovery) canForceRecovery() bool {
 	if answerCount < r.group.Majority || emptyCount == answerCount && floor.Index == 0 {
 		return false
 	}
-	// With a restore, the operator has accepted the loss of what the copies lack.
-	isRestorable := r.getRestoreTerm() > 0 && r.group.IntersectsEveryMajority(answerCount-emptyCount)
-	return isRestorable || r.hasEnoughOriginals() || !slices.ContainsFunc(r.group.Peers, func(peer *group.Member) bool {
+	// A restore declares a rollback, so a disk that looks like an original may be a snapshot.
+	return r.getRestoreTerm() == 0 && r.hasEnoughOriginals() || !slices.ContainsFunc(r.group.Peers, func(peer *group.Member) bool {
 		return r.answers[peer.Index].round == 0 && !slices.Contains(r.config.LostReplicas, peer.Name)
 	})
 }

@@ -9,8 +9,12 @@
 **Fix.** A committed entry can be missing from the answers only if the empty disks and the silent members are a majority. In that case a forced replica waits for the silent
 members, however long they take to start or to open their disks. `--lost-replicas` names those that will not return.
 
-**Not fixed.** An old disk does not look empty. If a majority starts forced from backups, it does not wait for a survivor. Without `--force-recovery` it does.
+**Backups.** An old disk does not look empty, so a majority that started forced from backups did not wait for a survivor. Copies later counted like empty disks, but a known restore still ended the wait,
+on the guess that its operator had accepted the loss. The manual promises the opposite. A forced replica that knows of a restore now waits for every member that is not named, also on snapshots that look like originals.
+`up` names a restored ledger's replicas that ran from its directory and have no data there, so the procedure on one machine needs no flag.
 
-**Tests.** `TestForcedRecoveryWaitsForDiskThatMayHaveOnlyCopy`, `TestForcedRecoveryDoesNotWaitForLostReplicas`.
+**Not fixed.** Undeclared snapshots without a restore equal the originals of a group whose member is gone, for which the flag exists. Only a witness finds that rollback.
 
-**Cost.** A forced recovery with empty disks and a member that is gone needs the new flag.
+**Tests.** `TestForcedRecoveryWaitsForDiskThatMayHaveOnlyCopy`, `TestForcedRecoveryDoesNotWaitForLostReplicas`, `TestForcedRestoreWaitsForAnIntactSurvivor`, `TestForcedRestoreWaitsOnlyForAReplicaWithData`.
+
+**Cost.** A forced recovery with empty disks or a restore, and a member that is gone, needs the new flag.

@@ -136,6 +136,22 @@ func TestMovedLedgerServesAfterAForcedRecovery(t *testing.T) {
 	f.requireNextID("a/b/inbox/3")
 }
 
+func TestForcedRestoreWaitsOnlyForAReplicaWithData(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.requireExecution()
+	f.backUpDisks()
+	f.rollBackDisks()
+	f.runCommand("ledger restore a")
+	forced := replicas[1:]
+	f.Run(append([]string{"up", "--force-recovery", "--timeout", "1s"}, forced...)...) // a does not become ready.
+	f.requireFailure("", "send --from a --to b --payload refused --request-timeout 4s")
+	f.runCommand("down a")
+	f.RequireNoError(os.RemoveAll(f.Directory.GetDataDirectory(replicas[0])))
+	f.runCommand("up --force-recovery", forced...)
+	f.requireNextID("a/b/inbox/10000000000001")
+}
+
 func TestAwaitRestoreMarksVolumeSnapshots(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
