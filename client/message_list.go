@@ -11,6 +11,7 @@ import (
 
 	"github.com/fallowmere/hopgate/ir"
 	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 // MessageQuery selects messages in any state. A zero field matches all.
@@ -49,6 +50,8 @@ const (
 	GapOlderRules  GapCause = "older_rules"
 	GapRestored    GapCause = "restored"
 	GapUnavailable GapCause = "unavailable"
+	// GapRetired is GapUnavailable for a retired source, which need not run.
+	GapRetired GapCause = "retired"
 )
 
 // ListGap means that a list may lack matching messages of Source whose time is End or earlier.
@@ -120,7 +123,7 @@ func (c *Client) ListMessages(ctx context.Context, query MessageQuery, visit fun
 	sources := []string{query.Source}
 	if query.Source == "" {
 		sources = nil
-		for _, ledger := range c.RefreshRegistry(ctx).Records().Ledgers {
+		for _, ledger := range c.RefreshRegistry(ctx).GetAllRecords().Ledgers {
 			sources = append(sources, ledger.Name)
 		}
 	}
@@ -148,8 +151,11 @@ func (c *Client) ListMessages(ctx context.Context, query MessageQuery, visit fun
 			}
 		}
 		if code := ir.GetCode(err); ctx.Err() == nil && (code == ir.CodeUnavailable || code == ir.CodeRolledBack) {
-			detail := fmt.Sprintf("%s does not answer (%v)", source, err)
-			gaps = append(gaps, ListGap{Source: source, Cause: GapUnavailable, End: time.Now(), Detail: detail})
+			gap := ListGap{Source: source, Cause: GapUnavailable, End: time.Now(), Detail: fmt.Sprintf("%s does not answer (%v)", source, err)}
+			if query.Source == "" && c.Registry().GetLedgerByName(source).Phase == registry.PhaseRetired {
+				gap.Cause, gap.Detail = GapRetired, fmt.Sprintf("the retired ledger %s does not answer", source)
+			}
+			gaps = append(gaps, gap)
 		} else if err != nil {
 			return gaps, err
 		}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"runtime/debug"
@@ -34,12 +35,14 @@ type caller struct {
 	body meteredBody
 	// clientTime is the value of hopgatev1.ClientTimeHeader, or 0.
 	clientTime ir.Time
+	// findNewerRegistry is the method of the server.
+	findNewerRegistry func(installed *registry.Registry) *registry.Registry
 }
 
 func getCaller(ctx context.Context) *caller { return ctx.Value(callerKey{}).(*caller) }
 
 func (s *server) newCaller(identity keys.Identity, called procedure, request *http.Request) *caller {
-	c := &caller{Identity: identity, quota: s.limiter.getQuota(identity), procedure: called}
+	c := &caller{Identity: identity, quota: s.limiter.getQuota(identity), procedure: called, findNewerRegistry: s.findNewerRegistry}
 	c.memory.account, c.answers.account = &c.requestBytes, &c.answerBytes
 	c.response.account, c.response.expansion = &c.responseBytes, getExpansion(request.Header.Get("Content-Type"))
 	c.body = meteredBody{
@@ -164,6 +167,14 @@ func (s *server) checkRole(ctx context.Context, c *caller) *ir.Error {
 	return err
 }
 
+// findNewerRegistry returns the process's newest registry if installed lacks one of its revisions, and otherwise nil.
+func (s *server) findNewerRegistry(installed *registry.Registry) *registry.Registry {
+	if s.GetNewestRegistry == nil || s.GetNewestRegistry().Revision() <= installed.Revision() {
+		return nil
+	}
+	return s.GetNewestRegistry()
+}
+
 // CheckRevocation fails if current revokes identity or its certificate.
 func CheckRevocation(identity keys.Identity, current *registry.Registry) *ir.Error {
 	if identity.Kind == keys.KindProcess {
@@ -199,6 +210,12 @@ func (c *caller) authorize(machine statemachine.Machine) (inspect.Gateway, *ir.E
 	if record == nil {
 		return nil, ir.Errorf(ir.CodeUnauthorized,
 			"client %q is not in this ledger's registry; an operator must add it", c.Name)
+	}
+	// A retired ledger installs a revision late, or never if its binary cannot apply it.
+	if newest := c.findNewerRegistry(gateway.GetRegistry()); newest != nil && newest.GetClient(c.Name) != nil {
+		if err := cmp.Or(CheckRevocation(c.Identity, newest), newest.GetClient(c.Name).CheckRole(c.procedure.role)); err != nil {
+			return nil, err
+		}
 	}
 	return gateway, record.CheckRole(c.procedure.role)
 }

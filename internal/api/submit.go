@@ -80,12 +80,26 @@ func (s *server) submit(c *caller, transaction []byte, done func(submission)) {
 		// Evidence and revisions need no trusted submitter, but their checks and refusals count against no client's share.
 		err = current.GetClient(c.Name).CheckRole(registry.ClientAdministrator)
 	}
+	if err == nil && !isLinkTransaction && !ir.IsRevisionTransaction(transaction) {
+		err = s.checkRetirementInstalled(current)
+	}
 	if err != nil {
 		finish(nil, err)
 	} else {
 		s.Replica.Submit(transaction, finish)
 		tick = readNextTick(s.Replica)
 	}
+}
+
+// checkRetirementInstalled fails while the ledger is retired and installed lacks a known revision. A transaction would be
+// checked against replaced keys and roles, and could save a message that no link carries.
+func (s *server) checkRetirementInstalled(installed *registry.Registry) *ir.Error {
+	newest := s.findNewerRegistry(installed)
+	if newest == nil || newest.GetPhase(s.Ledger) != registry.PhaseRetired {
+		return nil
+	}
+	return ir.Errorf(ir.CodeOverloaded, "ledger %s is retired, and takes no write until it has installed revision %d; "+
+		"if this lasts, see its leader's log", newest.GetLedgerName(s.Ledger), newest.Revision())
 }
 
 // checkLeader fails unless the replica leads and the caller is authorized. It runs on the actor.

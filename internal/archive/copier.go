@@ -78,10 +78,13 @@ func (c *copier) run(ctx context.Context) (err error) {
 			return err
 		case code == ir.CodePruned:
 			continue // The next round reports the gap.
+		case code == ir.CodeUnavailable && (c.Follow || len(c.Ledgers) == 0) &&
+			c.Client.RefreshRegistry(ctx).GetPhase(c.ledger.ID) == registry.PhaseRetired:
+			c.warn("it is retired and does not answer, so this run copies no more of its history")
+			c.result.IsSkipped = true
+			return nil
 		case !c.Follow:
 			return err
-		case code == ir.CodeUnavailable && c.Client.RefreshRegistry(ctx).GetPhase(c.ledger.ID) == registry.PhaseRetired:
-			return nil
 		case code == ir.CodeUnauthorized && overview != nil && overview.Revision < c.Client.Registry().Revision():
 			// The ledger may lack the revision that has the client's key.
 		case !slices.Contains(transientCodes, code) && !errors.Is(err, client.ErrUnknownFate):

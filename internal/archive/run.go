@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/client"
-	"github.com/fallowmere/hopgate/registry"
 	"github.com/fallowmere/hopgate/signature"
 )
 
@@ -43,6 +42,8 @@ type Result struct {
 	// LastIndex is the index of the ledger's last record that is archived or in a gap.
 	LastIndex uint64 `json:"last_index"`
 	Gaps      []Gap  `json:"gaps,omitempty"`
+	// IsSkipped is set for a retired ledger that does not answer.
+	IsSkipped bool   `json:"skipped,omitempty"`
 	Error     string `json:"error,omitempty"`
 }
 
@@ -67,7 +68,7 @@ func (a *Archive) Run(ctx context.Context, options Options) ([]*Result, error) {
 		current := options.Client.Registry()
 		for ledgers := current.GetAllRecords().Ledgers; seenCount < len(ledgers); seenCount++ {
 			ledger := &ledgers[seenCount]
-			if (len(options.Ledgers) > 0 || ledger.Phase == registry.PhaseRetired) && !slices.Contains(options.Ledgers, ledger.Name) {
+			if len(options.Ledgers) > 0 && !slices.Contains(options.Ledgers, ledger.Name) {
 				continue
 			}
 			c := &copier{

@@ -206,7 +206,7 @@ func (b *Bundler) writeHostFiles(
 func (b *Bundler) checkSigningKeys(processes []registry.Process, isAllowed bool) error {
 	for _, process := range processes {
 		held := b.source.ListSigningKeys(process.Name)
-		for _, missing := range netdir.ListMissingKeys(b.current.Records().KeySets, process.Name, held) {
+		for _, missing := range netdir.ListMissingKeys(b.current.GetAllRecords().KeySets, process.Name, held) {
 			epochs := b.current.GetKeySet(missing.KeySet).Epochs
 			hasSuccessor := int(missing.Epoch) < len(epochs) && !epochs[len(epochs)-1].Revoked
 			if !isAllowed && !hasSuccessor {

@@ -49,7 +49,7 @@ func RestartRolling(ctx context.Context, directory netdir.Directory, options Opt
 		return 0, fmt.Errorf("no process was restarted: %w", err)
 	}
 	groups := map[string][]topology.QuorumGroup{}
-	for _, group := range topology.ListQuorumGroups(l.current.Records()) {
+	for _, group := range topology.ListQuorumGroups(l.current.GetAllRecords()) {
 		for _, member := range group.Members {
 			groups[member] = append(groups[member], group)
 		}

@@ -133,7 +133,7 @@ func (s *server) getCaches(ledgerName string) *ledgerCaches {
 
 // loadAll refreshes one cache of every ledger and returns the results by ledger name.
 func loadAll[T any](s *server, selectCache func(*ledgerCaches) *cache[T]) map[string]result[T] {
-	ledgers := s.network.Registry().Records().Ledgers
+	ledgers := s.network.Registry().GetAllRecords().Ledgers
 	var caches []refresher
 	for _, ledger := range ledgers {
 		caches = append(caches, selectCache(s.getCaches(ledger.Name)))

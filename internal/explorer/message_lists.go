@@ -50,7 +50,7 @@ func (s *server) listUnsettled(r *http.Request) (any, error) {
 	list, all, deadline := newList[*client.Status](), s.loadOverviews(), time.Now().Add(scanTimeout)
 	list.IsUpperBound = filter.Sender != "" || filter.Channel != "" || len(filter.Via) > 0 ||
 		filter.OverdueOnly || filter.UnknownOnly
-	for _, ledger := range s.network.Registry().Records().Ledgers {
+	for _, ledger := range s.network.Registry().GetAllRecords().Ledgers {
 		if filter.Source != "" && ledger.Name != filter.Source {
 			continue
 		}

@@ -64,7 +64,7 @@ func (s *server) listAllMessages(r *http.Request) (any, error) {
 	sources := []string{query.Source}
 	if query.Source == "" {
 		sources = nil
-		for _, ledger := range s.network.Registry().Records().Ledgers {
+		for _, ledger := range s.network.Registry().GetAllRecords().Ledgers {
 			sources = append(sources, ledger.Name)
 		}
 		sources = sources[max(slices.Index(sources, firstSource), 0):]

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/internal/longtest"
 	"github.com/fallowmere/hopgate/internal/testnet"
 )
 
@@ -37,5 +38,27 @@ func TestUploadedProofMustBeOfTheExpectedMessage(t *testing.T) {
 		if err := json.Unmarshal(response.Body.Bytes(), &result); err != nil || response.Code != http.StatusOK || result.Verdict != test.expectedVerdict {
 			t.Errorf("%s: got %d %s, expected the verdict %q", test.path, response.Code, response.Body, test.expectedVerdict)
 		}
+	}
+}
+
+func TestPagesIncludeARetiredLedger(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	network := testnet.Start(t, testnet.Options{Topology: testnet.PairTopology})
+	network.MustRun("send", "--from", "beta", "--to", "alpha", "--payload", "hello", "--wait")
+	network.MustRun("ledger", "retire", "beta")
+	handler := openHandler(t, network)
+	waitForText := func(path, expected string) {
+		testnet.WaitUntil(t, path+" has "+expected, func() bool {
+			response := httptest.NewRecorder()
+			handler.ServeHTTP(response, httptest.NewRequest("GET", "http://localhost/api/"+path, nil))
+			return strings.Contains(response.Body.String(), expected)
+		})
+	}
+	waitForText("all", "beta/alpha/inbox/1")
+	waitForText("network", `"retired_ledgers":[{"name":"beta"`)
+	network.MustRun("down", "beta")
+	for _, path := range []string{"all", "messages", "refusals"} {
+		waitForText(path, `"missing":["beta"]`)
 	}
 }

@@ -21,6 +21,8 @@ type overviews = map[string]result[samples]
 type networkView struct {
 	Revision uint64       `json:"revision"`
 	Ledgers  []ledgerView `json:"ledgers"`
+	// RetiredLedgers are in neither the graph nor the totals, and need not answer.
+	RetiredLedgers []ledgerView `json:"retired_ledgers,omitempty"`
 	// Links has both directions of each link.
 	Links []linkView `json:"links"`
 	// Problems has the first of ProblemCount findings that need attention.
@@ -47,6 +49,7 @@ type ledgerView struct {
 	Name       string       `json:"name"`
 	FinalityMs ir.Duration  `json:"finality_ms"`
 	IsPaused   bool         `json:"paused,omitempty"`
+	IsRetired  bool         `json:"retired,omitempty"`
 	IsLoading  bool         `json:"loading,omitempty"`
 	Error      string       `json:"error,omitempty"`
 	Height     uint64       `json:"height"`
@@ -106,8 +109,12 @@ func (s *server) describeNetwork(all overviews, findings result[[]health.Finding
 	}
 	current := s.network.Registry()
 	view := networkView{Revision: current.Revision(), Links: []linkView{}, IsDiagnosing: findings.IsLoading}
-	for _, ledger := range current.Records().Ledgers {
+	for _, ledger := range current.GetAllRecords().Ledgers {
 		described := describeLedger(&ledger, all[ledger.Name], ledgerFindings[ledger.Name])
+		if described.IsRetired {
+			view.RetiredLedgers = append(view.RetiredLedgers, described)
+			continue
+		}
 		described.StalledChannels = max(described.StalledChannels, stalledCounts[ledger.Name])
 		view.Ledgers = append(view.Ledgers, described)
 		// The findings can be older than the overview.
@@ -130,6 +137,7 @@ func describeLedger(ledger *registry.Ledger, polled result[samples], finding hea
 		Name:            ledger.Name,
 		FinalityMs:      ledger.FinalityDelay,
 		IsPaused:        ledger.Paused,
+		IsRetired:       ledger.Phase == registry.PhaseRetired,
 		IsLoading:       overview == nil && polled.Error == "",
 		Error:           polled.Error,
 		Cause:           finding.Cause,

@@ -56,6 +56,10 @@ func (g *Gateway) callApplication(client *registry.Client, call *ir.Call) ir.Ope
 	if err != nil {
 		return ir.OperationResult{Err: err}
 	}
+	// A retired ledger cannot be restored. Only the consumers of its queues may still finish.
+	if g.block.HasRulesV5() && g.block.Ledger.Phase == registry.PhaseRetired && !application.HasCursors() {
+		return ir.OperationResult{Err: g.block.Registry.CheckActive(g.block.LedgerID)}
+	}
 	output, sent, handlerErr := g.host.RunCall(application, client, call.Input)
 	if errors.Is(handlerErr, apphost.ErrHandlerWork) {
 		return ir.OperationResult{Err: producers.ErrTransactionWork}

@@ -9,12 +9,14 @@ import (
 
 // GetOverview implements inspect.Gateway.
 func (g *Gateway) GetOverview(now ir.Time) inspect.Overview {
+	restore := g.restore.Describe()
+	restore.UnknownRanges = append(restore.UnknownRanges, g.destination.ListOpenUnknownRanges()...)
 	return inspect.Overview{
 		Height:          g.block.Height,
 		Time:            g.block.Time,
 		Revision:        g.block.Registry.Revision(),
 		Rollback:        g.witness.CheckRollback(),
-		Restore:         g.restore.Describe(),
+		Restore:         restore,
 		Totals:          g.block.Totals,
 		Refusals:        maps.Clone(g.block.Refusals),
 		BacklogBytes:    g.source.GetBacklogBytes(),

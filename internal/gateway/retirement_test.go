@@ -1,8 +1,13 @@
 package gateway_test
 
 import (
+	"slices"
+	"strconv"
+	"strings"
 	"testing"
 
+	"github.com/fallowmere/hopgate/apps/inbox"
+	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -104,4 +109,47 @@ func TestMessageToALostRetiredLedgerNeedsAResolution(t *testing.T) {
 		expectCode(t, f.alpha.Execute(&ir.Resolve{ID: id, Outcome: ir.Outcome{Verdict: ir.VerdictExecuted}})[0].Err, "")
 	}
 	expectEqual(t, "the backlog's size", f.alpha.GetOverview(f.Now).BacklogBytes, 0)
+}
+
+func TestRetiredLedgerTakesOnlyTheCallsOfQueueConsumers(t *testing.T) {
+	t.Parallel()
+	for rulesVersion, expected := range map[uint32]ir.Code{4: "", 5: ir.CodeUnknownLedger} {
+		t.Run(strconv.Itoa(int(rulesVersion)), func(t *testing.T) {
+			f := newFixtureWithRules(t, rulesVersion)
+			f.alpha.Send(1, &ir.Send{Destination: hub, Application: inbox.Name})
+			f.Settle(ir.Minute)
+			f.setPhaseOfHub(registry.PhaseRetired)
+			results := f.hub.Execute(
+				&ir.Call{Application: "script", Input: []byte("set:key")},
+				&ir.Call{Application: "inbox", Input: inbox.EncodeCommit(1)},
+			)
+			expectCode(t, results[0].Err, expected)
+			expectCode(t, results[1].Err, "")
+		})
+	}
+}
+
+func TestRestoreReportsAnOpenRangeForASourceThatWasRetiredWithoutItsStreamEnds(t *testing.T) {
+	t.Parallel()
+	for order, expectedCount := range map[string]int{"retire, restore": 1, "restore, retire": 1, "restore, ends, retire": 0} {
+		f := newSeededFixture(t, 1)
+		id := f.hub.Send(2, newSend(alpha))[1]
+		f.Settle(ir.Minute)
+		for step := range strings.SplitSeq(order, ", ") {
+			switch step {
+			case "retire":
+				f.setPhaseOfHub(registry.PhaseRetired)
+			case "restore":
+				f.restoreAlpha()
+			case "ends":
+				ends := f.hub.GetStreamEnds(alpha)
+				expectCode(t, f.alpha.Submit((&ir.StreamEndsTransaction{StreamEnds: ends, Certificate: f.certify(hub, ends)}).Encode(), nil), "")
+				f.Run(ir.Second)
+			}
+		}
+		ranges := slices.DeleteFunc(f.alpha.GetOverview(f.Now).Restore.UnknownRanges, func(lost inspect.SequenceRange) bool {
+			return lost != inspect.SequenceRange{Stream: id.Stream, First: 3, Last: ir.IncarnationSpan}
+		})
+		expectEqual(t, order+": the count of open ranges", len(ranges), expectedCount)
+	}
 }

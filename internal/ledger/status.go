@@ -140,3 +140,6 @@ func (r *Replica) getRecoveryWait() (wait recovery.Wait, silentPeers []string) {
 	}
 	return recovery.WaitLog, nil
 }
+
+// HasSubscriber reports whether the agent with name follows this replica, which then leads.
+func (r *Replica) HasSubscriber(name string) bool { return r.subscribers.HasSubscriber(name) }

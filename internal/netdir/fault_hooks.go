@@ -23,7 +23,7 @@ func (d Directory) HasFaultHooks() bool {
 
 // FindRemoteProcess returns a process with an address that is not on loopback, or nil.
 func FindRemoteProcess(current *registry.Registry) *registry.Process {
-	processes := current.Records().Processes
+	processes := current.GetAllRecords().Processes
 	index := slices.IndexFunc(processes, func(process registry.Process) bool {
 		return !IsLoopback(process.Address) || process.APIAddress != "" && !IsLoopback(process.APIAddress)
 	})

@@ -55,5 +55,5 @@ func ListMissingKeys(keySets []registry.KeySet, name string, held []ir.PublicKey
 // LacksActiveKey reports whether held lacks a key of the process called name in an active epoch of current.
 func LacksActiveKey(current *registry.Registry, name string, held []ir.PublicKey) bool {
 	isActive := func(key MissingKey) bool { return !key.IsStaged }
-	return slices.ContainsFunc(ListMissingKeys(current.Records().KeySets, name, held), isActive)
+	return slices.ContainsFunc(ListMissingKeys(current.GetAllRecords().KeySets, name, held), isActive)
 }

@@ -69,7 +69,7 @@ func (n *node) runReplica(ctx context.Context, limits resources) (err error) {
 	}
 	n.background.Go(func() { n.watchReplacement(ctx) })
 	n.background.Go(func() { n.keepAgentsUpdated(ctx, replica) })
-	n.background.Go(func() { n.keepRevocationsCurrent(ctx, record.ID) })
+	n.background.Go(func() { n.followRegistryAfterRetirement(ctx, record.ID, replica) })
 	server := n.newAPIServer(record.ID, replica)
 	serving, stopServing := context.WithCancel(ctx)
 	serverErr := make(chan error, 1)

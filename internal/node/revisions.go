@@ -9,7 +9,6 @@ import (
 	"github.com/fallowmere/hopgate/client"
 	"github.com/fallowmere/hopgate/internal/deploy"
 	"github.com/fallowmere/hopgate/internal/netdir"
-	"github.com/fallowmere/hopgate/internal/timeutil"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -19,8 +18,6 @@ const (
 	revisionFetchTimeout = time.Second
 	// maxAskedLedgerCount bounds the ledgers that a starting replica asks for revisions.
 	maxAskedLedgerCount = 4
-	// retiredFetchInterval is the time between two requests for revisions by a replica of a retired ledger.
-	retiredFetchInterval = 2 * time.Second
 )
 
 // completeRevisions gets the revisions that the host of a replica of the ledger id has missed. The replica must know of
@@ -29,7 +26,7 @@ const (
 func (n *node) completeRevisions(ctx context.Context, id ir.LedgerID, isGenesis bool) error {
 	known := n.newest.Load()
 	if _, gapErr := n.Directory.ApplyAllRevisions(known); gapErr != nil || !isGenesis {
-		for _, current := range n.fetchRegistries(ctx, known, id) {
+		for _, current := range n.fetchRegistries(ctx, known, selectRevisionSources(known, id)) {
 			n.observeRegistry(current)
 		}
 		n.waitForSavedRevisions(ctx) // `up` reads them once the replica listens.
@@ -41,21 +38,8 @@ func (n *node) completeRevisions(ctx context.Context, id ir.LedgerID, isGenesis 
 	return err
 }
 
-// keepRevocationsCurrent fetches the revisions while the replica's ledger id is retired. Neither relayers nor registry
-// commands reach it then, and it would serve revoked clients and processes.
-func (n *node) keepRevocationsCurrent(ctx context.Context, id ir.LedgerID) {
-	for timeutil.Sleep(ctx, retiredFetchInterval) {
-		if known := n.newest.Load(); known.GetPhase(id) == registry.PhaseRetired {
-			for _, current := range n.fetchRegistries(ctx, known, id) {
-				n.runtime.Post(func() { n.observeRegistry(current) })
-			}
-		}
-	}
-}
-
-// fetchRegistries returns the result of fetchRevisions for each source of the ledger id.
-func (n *node) fetchRegistries(ctx context.Context, known *registry.Registry, id ir.LedgerID) []*registry.Registry {
-	sources := selectRevisionSources(known, id)
+// fetchRegistries returns the result of fetchRevisions for each of sources.
+func (n *node) fetchRegistries(ctx context.Context, known *registry.Registry, sources []ir.LedgerID) []*registry.Registry {
 	fetched := make([]*registry.Registry, len(sources))
 	var group sync.WaitGroup
 	for index, source := range sources {

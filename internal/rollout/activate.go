@@ -134,7 +134,7 @@ func (o *Operator) Resume(ctx context.Context, activation Activation, areKeysIns
 			return err
 		}
 	}
-	processes := o.current.Records().Processes
+	processes := o.current.GetAllRecords().Processes
 	needsInstallation := len(listRemoteHosts(processes)) > 0 ||
 		len(listStagedKeySets(o.current)) > 0 && len(o.listBundledHosts(processes)) > 0
 	if needsInstallation && !areKeysInstalled {
@@ -148,7 +148,7 @@ func (o *Operator) Resume(ctx context.Context, activation Activation, areKeysIns
 
 // checkStagedKeys fails if a running member of a key set reports that it lacks its key of the staged epoch.
 func (o *Operator) checkStagedKeys(ctx context.Context) error {
-	keySets, processes := listStagedKeySets(o.current), o.current.Records().Processes
+	keySets, processes := listStagedKeySets(o.current), o.current.GetAllRecords().Processes
 	errs, uncheckedNames := make([]error, len(processes)), make([]string, len(processes))
 	var group sync.WaitGroup
 	for index, process := range processes {

@@ -104,7 +104,7 @@ func (o *Operator) findSilentHosts(ctx context.Context) (map[string]bool, error)
 
 // listHostsAt returns the names of the hosts that have a process at address.
 func listHostsAt(current *registry.Registry, address string) (names []string) {
-	for _, process := range current.Records().Processes {
+	for _, process := range current.GetAllRecords().Processes {
 		if netdir.GetHost(process.Address) == address && !slices.Contains(names, process.Host) {
 			names = append(names, process.Host)
 		}

@@ -52,8 +52,12 @@ func (o *Operator) ReplaceReplica(ctx context.Context, name string, target Targe
 	if agent := o.current.GetProcess(name); ledger == nil && agent != nil && !isLocal(agent) {
 		return o.moveAgent(ctx, agent, target, activation)
 	}
-	if ledger == nil || ledger.Phase == registry.PhaseRetired {
+	if ledger == nil {
 		return ir.Errorf(ir.CodeInvalidArgument, "no replica is called %q; `hopgate ps` shows the names", name)
+	}
+	if ledger.Phase == registry.PhaseRetired {
+		return ir.Errorf(ir.CodeInvalidArgument, "ledger %s is retired; `hopgate host replace` moves its replicas, and "+
+			"`hopgate profile rotate --ledger %[1]s` replaces their signing keys", ledger.Name)
 	}
 	validators := o.current.GetValidators(ledger.ID)
 	if int(validators.Active) < len(validators.Epochs) && !validators.Epochs[len(validators.Epochs)-1].Revoked {

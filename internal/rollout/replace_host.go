@@ -174,7 +174,7 @@ func checkSharedHost(current *registry.Registry, records, moved []registry.Proce
 	for _, process := range records {
 		isOnTarget[process.Name] = len(moved) > 0 && process.Host == moved[0].Host
 	}
-	for _, group := range topology.ListQuorumGroups(current.Records()) {
+	for _, group := range topology.ListQuorumGroups(current.GetAllRecords()) {
 		memberCount, movedCount := 0, 0
 		for _, member := range group.Members {
 			if isOnTarget[member] {
@@ -282,7 +282,7 @@ func (o *Operator) moveAgent(ctx context.Context, agent *registry.Process, targe
 }
 
 func listKeySets(current *registry.Registry, members []registry.Process) []registry.KeySet {
-	return slices.DeleteFunc(slices.Clone(current.Records().KeySets), func(keySet registry.KeySet) bool {
+	return slices.DeleteFunc(slices.Clone(current.GetAllRecords().KeySets), func(keySet registry.KeySet) bool {
 		return !hasMember(&keySet, members)
 	})
 }

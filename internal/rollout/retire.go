@@ -31,6 +31,9 @@ type Retirement struct {
 	IsForced bool
 	// AllowsPartition accepts the loss of every path between two other ledgers.
 	AllowsPartition bool
+	// CheckApplications, unless nil, fails if an application's state still needs the ledger's links. It runs before
+	// and after the draining, while the ledger can return to service.
+	CheckApplications func(ctx context.Context, ledgerName string) error
 }
 
 // RetireLedger takes the ledger called name through the phases of a retirement. The registry has the phase, so a
@@ -45,6 +48,9 @@ func (o *Operator) RetireLedger(ctx context.Context, name string, options Retire
 		return o.finishRetirement(ctx, name)
 	}
 	if err := o.checkRetirement(o.current.GetLedger(id), options); err != nil {
+		return err
+	}
+	if err := o.checkApplications(ctx, id, options); err != nil {
 		return err
 	}
 	if o.IsDryRun {
@@ -87,6 +93,13 @@ func (o *Operator) checkRetirement(ledger *registry.Ledger, options Retirement) 
 		return nil
 	}
 	return checkAlternatePaths(o.current, ledger)
+}
+
+func (o *Operator) checkApplications(ctx context.Context, id ir.LedgerID, options Retirement) error {
+	if options.CheckApplications == nil || o.current.GetPhase(id) > registry.PhaseDraining || !o.states[id].isReachable() {
+		return nil
+	}
+	return options.CheckApplications(ctx, o.current.GetLedgerName(id))
 }
 
 func (o *Operator) listUnreachableLedgers() (names []string) {
@@ -137,6 +150,9 @@ func (o *Operator) drainLedger(ctx context.Context, id ir.LedgerID, options Reti
 		return err
 	}
 	left := o.waitForDrain(ctx, id, options.DrainTimeout)
+	if err := o.checkApplications(ctx, id, options); err != nil {
+		return err
+	}
 	isCancellable := left.undecidedCount > 0 || left.callbackCount > 0 // A callback may wait for a path.
 	if (options.CancelsPending || options.IsForced) && isCancellable && o.current.GetPhase(id) == registry.PhaseDraining {
 		if err := o.enterPhase(ctx, id, registry.PhaseCancelling, "cancel the messages of ledger "+name); err != nil {
@@ -251,7 +267,7 @@ func (o *Operator) countRemainder(ctx context.Context, id ir.LedgerID) (left rem
 	return left
 }
 
-// finishRetirement installs the revisions on the retired ledger called name too, which no other command does.
+// finishRetirement installs the revisions on the retired ledger called name too, which otherwise fetches them itself.
 func (o *Operator) finishRetirement(ctx context.Context, name string) error {
 	if o.IsDryRun {
 		return nil
@@ -262,7 +278,8 @@ func (o *Operator) finishRetirement(ctx context.Context, name string) error {
 	state := &LedgerState{Ledger: name}
 	if _, err := fetchState(ctx, o.Ledgers, o.current, state); err != nil || installRevisions(ctx, o.Ledgers, o.current, state) != nil ||
 		!state.isReachable() {
-		o.Logf("Ledger %s does not answer. If it returns, repeat this command, so that it refuses sends.", name)
+		o.Logf("Ledger %s does not answer. If it returns, it learns of its retirement from the other ledgers, and "+
+			"`hopgate messages --unknown` then lists what it has left unsettled.", name)
 		return ctx.Err()
 	}
 	o.Logf("Ledger %s now serves only reads and proofs. `hopgate down %[1]s` on its hosts stops it, and keeps its data.", name)

@@ -96,7 +96,7 @@ func listPendingLinks(current *registry.Registry) []registry.Link {
 
 // listStagedKeySets returns the key sets whose newest epoch is neither active nor revoked.
 func listStagedKeySets(current *registry.Registry) []registry.KeySet {
-	return slices.DeleteFunc(slices.Clone(current.Records().KeySets), func(keySet registry.KeySet) bool {
+	return slices.DeleteFunc(slices.Clone(current.GetAllRecords().KeySets), func(keySet registry.KeySet) bool {
 		return int(keySet.Active) == len(keySet.Epochs) || keySet.Epochs[len(keySet.Epochs)-1].Revoked
 	})
 }

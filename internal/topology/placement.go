@@ -31,6 +31,9 @@ func ListQuorumGroups(records *registry.Records) (groups []QuorumGroup) {
 		groups = append(groups, NewQuorumGroup(&keySet, keySet.Active))
 	}
 	for _, ledger := range records.Ledgers {
+		if ledger.Phase == registry.PhaseRetired {
+			continue // No relayer serves it.
+		}
 		for shard := range ledger.GetPrimaryRelayers() {
 			members := ledger.GetShardRelayers(shard)
 			groups = append(groups, QuorumGroup{Name: "the relayers of " + ledger.Name, Members: members, Tolerance: len(members) - 1})

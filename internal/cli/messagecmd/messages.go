@@ -15,6 +15,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/cli/command"
 	"github.com/fallowmere/hopgate/internal/health"
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 func newMessagesCommand(c *command.Context) *cobra.Command {
@@ -83,7 +84,7 @@ func printUnsettled(
 		return err
 	}
 	var unreachable []string
-	ledgers := network.RefreshRegistry(ctx).Records().Ledgers
+	ledgers := network.RefreshRegistry(ctx).GetAllRecords().Ledgers
 	// The sources are probed concurrently, so that any number of outages costs one request timeout.
 	probeErrors := make([]error, len(ledgers))
 	var probes sync.WaitGroup
@@ -99,9 +100,12 @@ func printUnsettled(
 		if err == nil {
 			err = network.FilterUnsettled(ctx, filter, list.add)
 		}
-		if health.IsOutage(err) {
+		switch {
+		case health.IsOutage(err) && ledger.Phase == registry.PhaseRetired:
+			c.Logf("warning: the retired ledger %s does not answer, so the list lacks any message that it left unsettled", ledger.Name)
+		case health.IsOutage(err):
 			unreachable = append(unreachable, ledger.Name)
-		} else if err != nil {
+		case err != nil:
 			return list.finish(err)
 		}
 	}

@@ -94,7 +94,7 @@ func (s *messageSearch) printMessages(ctx context.Context, c *command.Context, n
 		return err
 	}
 	for _, gap := range gaps {
-		if s.archiveDirectory == "" && (gap.Cause == client.GapPruned || gap.Cause == client.GapOlderRules) {
+		if s.archiveDirectory == "" && (gap.Cause == client.GapPruned || gap.Cause == client.GapOlderRules || gap.Cause == client.GapRetired) {
 			gap.Detail += "; --archive DIR reads an archive"
 		}
 		c.Logf("warning: the list is not exact: %s", gap.Detail)

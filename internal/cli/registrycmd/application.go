@@ -16,6 +16,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/cli/command"
 	"github.com/fallowmere/hopgate/internal/rollout"
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 func newApplicationCommand(c *command.Context) *cobra.Command {
@@ -42,7 +43,7 @@ func newApplicationCommand(c *command.Context) *cobra.Command {
 			return err
 		}
 		defer network.Close()
-		rows, listErr := listApplications(running.Context(), network)
+		rows, listErr := listApplications(running.Context(), network, c.Logf)
 		header := []string{"LEDGER", "APPLICATION", "VERSION", "MIGRATION"}
 		return errors.Join(command.PrintList(c, rows, header, applicationRow.getCells), listErr)
 	}
@@ -66,9 +67,10 @@ func (r applicationRow) getCells() []any {
 	return []any{r.Ledger, r.Application, r.Version, migration}
 }
 
-// listApplications returns the rows of the ledgers that answer, and the errors of the others.
-func listApplications(ctx context.Context, network *client.Client) ([]applicationRow, error) {
-	ledgers := network.RefreshRegistry(ctx).Records().Ledgers
+// listApplications returns the rows of the ledgers that answer, and the errors of the others. That of a retired
+// ledger is only a warning for logf.
+func listApplications(ctx context.Context, network *client.Client, logf func(string, ...any)) ([]applicationRow, error) {
+	ledgers := network.RefreshRegistry(ctx).GetAllRecords().Ledgers
 	rows := make([][]applicationRow, len(ledgers))
 	errs := make([]error, len(ledgers))
 	var group sync.WaitGroup
@@ -86,5 +88,11 @@ func listApplications(ctx context.Context, network *client.Client) ([]applicatio
 		})
 	}
 	group.Wait()
+	for index, ledger := range ledgers {
+		if errs[index] != nil && ledger.Phase == registry.PhaseRetired {
+			logf("warning: the list omits the retired ledger %s: %v", ledger.Name, errs[index])
+			errs[index] = nil
+		}
+	}
 	return slices.Concat(rows...), errors.Join(errs...)
 }

@@ -105,6 +105,15 @@ func newLedgerLossesCommand(c *command.Context) *cobra.Command {
 			return err
 		}
 		records := connection.RefreshRegistry(running.Context(), id).GetAllRecords()
+		for _, source := range records.Ledgers {
+			isOpen := func(row lossRow) bool {
+				return strings.HasPrefix(row.Stream, source.Name+"/") && row.Last == (source.Incarnation+1).GetOffset()
+			}
+			if source.ID != id && slices.ContainsFunc(rows, isOpen) {
+				c.Logf("warning: %s is retired, so the ends of its streams are unknown; `hopgate messages --all --ledger %[1]s "+
+					"--to %s` lists what it sent", source.Name, overview.Ledger)
+			}
+		}
 		for lost := range ir.Incarnation(overview.Restore.GetIncarnation()) {
 			for _, destination := range records.Ledgers {
 				if destination.ID != id {

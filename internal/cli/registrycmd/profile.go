@@ -74,7 +74,7 @@ func (s *keySetSelector) resolve(current *registry.Registry, names []string) (ke
 		}
 		names = append(names, listSigners(current, link)...)
 	}
-	for _, keySet := range current.Records().KeySets {
+	for _, keySet := range current.GetAllRecords().KeySets {
 		if (len(names) == 0 || slices.Contains(names, keySet.Name)) && (s.role == "" || strings.EqualFold(s.role, getRole(current, &keySet))) {
 			keySets = append(keySets, current.GetKeySet(keySet.Name))
 		}

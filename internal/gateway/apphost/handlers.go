@@ -49,3 +49,9 @@ func (h *Host) RunMessage(packet *ir.Packet, header *ir.Header) (_ ir.Outcome, i
 func (h *Host) RunOutcome(owner string, header *ir.Header, outcome ir.Outcome, payload []byte) {
 	h.runCallback(&callback{owner: owner, header: *header, outcome: outcome, payload: payload})
 }
+
+// HasCursors reports whether the active version is an app.CursorProvider.
+func (a *Application) HasCursors() bool {
+	_, hasCursors := a.handlers.(app.CursorProvider)
+	return hasCursors
+}

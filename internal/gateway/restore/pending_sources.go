@@ -16,6 +16,26 @@ func (t *Tracker) ListPendingSources() []ir.LedgerID {
 	})
 }
 
+// ListSourcesWithoutEnds returns the ledgers that were retired before their stream ends for the last restore arrived.
+func (t *Tracker) ListSourcesWithoutEnds() (sources []ir.LedgerID) {
+	current, incarnation := t.block.Registry, t.block.Ledger.Incarnation
+	if incarnation == 0 || len(current.Records().Ledgers) == len(current.GetAllRecords().Ledgers) {
+		return nil
+	}
+	isRestore := func(record registry.Ledger) bool {
+		return record.ID == t.block.LedgerID && record.Incarnation == incarnation
+	}
+	isRestored := false
+	for _, revision := range current.ListDecodedRevisions() {
+		isRestored = isRestored || slices.ContainsFunc(revision.Ledgers, isRestore)
+		if change := revision.PhaseChange; change != nil && change.Phase == registry.PhaseRetired &&
+			(!isRestored || slices.Contains(t.state.PendingSources, change.Ledger)) {
+			sources = append(sources, change.Ledger)
+		}
+	}
+	return sources
+}
+
 // CheckStreamEnds refuses ends that this incarnation does not wait for.
 func (t *Tracker) CheckStreamEnds(ends *ir.StreamEnds) *ir.Error {
 	switch {

@@ -104,6 +104,9 @@ func (h *Hub) RedirectSubscribers() {
 	h.subscribers = nil
 }
 
+// HasSubscriber reports whether the agent with name is subscribed.
+func (h *Hub) HasSubscriber(name string) bool { return h.findSubscriber(name) >= 0 }
+
 // HasTopicSubscriber reports whether any agent gets publications.
 func (h *Hub) HasTopicSubscriber() bool {
 	return slices.ContainsFunc(h.subscribers, func(s *subscriber) bool { return len(s.topics) > 0 })

@@ -193,6 +193,9 @@ func TestRetiredLedgerServesReadsAfterAHostReplacement(t *testing.T) {
 		t.Errorf("the target starts the retired b-r1:\n%s", target)
 	}
 	d.startHostsConcurrently("b")
+	if validators := d.LoadRegistry().GetKeySet("b-validators"); validators.Active != 2 || validators.GetEpoch(1).ValidUntil == 0 {
+		t.Errorf("the validators of b are %+v, expected an end of the epoch that the old host has a key of", validators)
+	}
 	if entries := d.MustRun("inbox", "--ledger", "b"); !strings.Contains(entries, id) {
 		t.Errorf("the inbox of b is %q, expected %s", entries, id)
 	}

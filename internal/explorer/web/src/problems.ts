@@ -14,6 +14,7 @@ const TONES: Record<Finding["status"], Tone> = { ok: "neutral", degraded: "warni
 
 /** Returns every symptom of a ledger, so that none hides another. */
 export function getCondition(ledger: Ledger): Condition {
+  if (ledger.retired) return { tone: "neutral", labels: ledger.error ? ["retired", "unreachable"] : ["retired"] };
   if (ledger.error) return { tone: "bad", labels: ["unreachable"] };
   if (ledger.cause === "rolled_back") return { tone: "bad", labels: ["rolled back"] };
   if (ledger.loading) return { tone: "neutral", labels: ["connecting"] };

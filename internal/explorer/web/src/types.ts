@@ -4,6 +4,7 @@ export interface Ledger {
   name: string;
   finality_ms: number;
   paused?: boolean;
+  retired?: boolean;
   loading?: boolean;
   error?: string;
   cause?: string;
@@ -64,6 +65,7 @@ export interface Finding {
 export interface Network {
   revision: number;
   ledgers: Ledger[];
+  retired_ledgers?: Ledger[];
   links: Link[];
   problems: Finding[];
   problem_count: number;

@@ -32,8 +32,8 @@ export function showLedger({ root, signal }: Page, name: string): void {
   const render = () => {
     patchContent(
       root,
-      renderResource(resource, ([{ ledgers, links }, details]) => {
-        const ledger = ledgers.find((candidate) => candidate.name === name);
+      renderResource(resource, ([{ ledgers, retired_ledgers: retiredLedgers = [], links }, details]) => {
+        const ledger = [...ledgers, ...retiredLedgers].find((candidate) => candidate.name === name);
         return ledger ? renderLedger(ledger, links, details) : renderLoading();
       }),
     );

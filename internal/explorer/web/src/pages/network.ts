@@ -129,6 +129,8 @@ function renderNetwork(
       createElement("aside", "stack side-panel", focus ? renderFocus(focus, links) : renderSummary(network)),
     ),
     renderCard("Ledgers", `registry revision ${network.revision}`, renderLedgerTable(ledgers)),
+    network.retired_ledgers &&
+      renderCard("Retired ledgers", "not in the totals", renderLedgerTable(network.retired_ledgers)),
   ];
 }
 

@@ -13,7 +13,8 @@ export function showSearch({ root, parameters, signal, redirect }: Page): void {
     return;
   }
   const render = () => {
-    const matches = network.value?.ledgers.filter(({ name }) => name.toLowerCase().includes(query.toLowerCase())) ?? [];
+    const { ledgers = [], retired_ledgers: retiredLedgers = [] } = network.value ?? {};
+    const matches = [...ledgers, ...retiredLedgers].filter(({ name }) => name.toLowerCase().includes(query.toLowerCase()));
     const match = matches.length === 1 ? matches[0] : matches.find(({ name }) => name === query);
     if (match) {
       redirect(getLedgerUrl(match.name));
