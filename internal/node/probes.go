@@ -85,6 +85,8 @@ func findReplicaObstacle(status ledger.Status) string {
 		return "the replica is recovering"
 	case status.LeaderName == "":
 		return "the replica knows no leader"
+	case status.ApplyLag.Std() >= readinessTimeout:
+		return fmt.Sprintf("the replica's disk or state is %v behind", status.ApplyLag.Std().Round(time.Second))
 	}
 	return ""
 }

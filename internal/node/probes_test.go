@@ -16,12 +16,13 @@ func TestProbesFollowTheAgeOfTheLastEvent(t *testing.T) {
 		sample          *probeSample
 		isLive, isReady bool
 	}{
-		"starting":   {nil, true, false},
-		"current":    {newSample(future, follower), true, true},
-		"recovering": {newSample(future, ledger.Status{LeaderName: "a-r1", Recovering: true}), true, false},
-		"leaderless": {newSample(future, ledger.Status{}), true, false},
-		"slow":       {newSample(readinessTimeout, follower), true, false},
-		"hung":       {newSample(livenessTimeout, follower), false, false},
+		"starting":     {nil, true, false},
+		"current":      {newSample(future, follower), true, true},
+		"recovering":   {newSample(future, ledger.Status{LeaderName: "a-r1", Recovering: true}), true, false},
+		"leaderless":   {newSample(future, ledger.Status{}), true, false},
+		"stalled disk": {newSample(future, ledger.Status{LeaderName: "a-r1", ApplyLag: 5000}), true, false},
+		"slow":         {newSample(readinessTimeout, follower), true, false},
+		"hung":         {newSample(livenessTimeout, follower), false, false},
 	} {
 		isLive, isReady := test.sample.findStall(livenessTimeout) == "", test.sample.findObstacle() == ""
 		if isLive != test.isLive || isReady != test.isReady {

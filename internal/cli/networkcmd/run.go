@@ -2,6 +2,8 @@ package networkcmd
 
 import (
 	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -21,7 +23,10 @@ func newRunCommand(c *command.Context) *cobra.Command {
 		RunE: func(running *cobra.Command, names []string) error {
 			config.Directory, config.Name, config.Protocols, config.Applications = c.Directory, names[0], standard.NewSet(), c.Applications
 			if logsToStdout {
-				config.LogOutput = os.Stdout
+				signal.Ignore(syscall.SIGPIPE) // The end of a log collector must not end the process.
+				queue := node.NewLogQueue(os.Stdout)
+				defer queue.Close()
+				config.LogOutput = queue
 			}
 			return node.Run(running.Context(), config)
 		},
