@@ -99,7 +99,7 @@ func (d *Drainer) probeMember(ctx context.Context, name string) memberState {
 	switch {
 	case d.isSelected(name):
 	case status.IsDrained:
-		state.err = fmt.Errorf("drained; `hopgate host resume %s` ends that", process.Host)
+		state.err = newDrainedError(process.Host)
 	case status.IsRestartPending:
 		state.err = errRestartPending
 	default:
@@ -135,7 +135,7 @@ func (d *Drainer) probeQuorums(ctx context.Context) (mayRecover bool, err error)
 				readyCount++
 			}
 		}
-		if !isAffected || runningCount < threshold || readyCount >= threshold {
+		if !isAffected || runningCount < threshold || readyCount >= threshold || d.probe.isUnstarted(ctx, d.current, group) {
 			continue
 		}
 		mayRecover = mayRecover && stayingCount >= threshold

@@ -12,6 +12,7 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/internal/timeutil"
+	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -35,6 +36,26 @@ func isEmpty(status netdir.ReplicaStatus) bool { return status.FirstStartToken !
 // awaitsFirstStart reports whether there are replicas, and all are empty.
 func awaitsFirstStart(replicas []netdir.ReplicaStatus) bool {
 	return len(replicas) > 0 && !slices.ContainsFunc(replicas, func(status netdir.ReplicaStatus) bool { return !isEmpty(status) })
+}
+
+// isUnstarted reports whether group is a ledger none of whose replicas has had a term. It has no quorum to lose.
+func (p *prober) isUnstarted(ctx context.Context, current *registry.Registry, group topology.QuorumGroup) bool {
+	record := netdir.MapReplicasToLedgers(current)[group.Members[0]]
+	if record == nil {
+		return false
+	}
+	replicas := ListReplicaStatuses(ctx, p.credentials, current, record.ID)
+	return len(replicas) == len(group.Members) && !slices.ContainsFunc(replicas, func(status netdir.ReplicaStatus) bool { return status.Term > 0 })
+}
+
+// newUpgradeError asks for this release on the replicas called names, which ledgerName needs for a command.
+func newUpgradeError(current *registry.Registry, ledgerName string, names []string) error {
+	var described []string
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		described = append(described, name+" on host "+current.GetProcess(name).Host)
+	}
+	return ir.Errorf(ir.CodeUnavailable, "ledger %s needs this release for %s; stop those replicas with `hopgate down NAME`, "+
+		"start them with this release's `hopgate up NAME`, and repeat the command", ledgerName, strings.Join(described, ", "))
 }
 
 // getFirstQuorum returns the number of replicas that a first election needs: one more than a majority of an odd number.
@@ -91,10 +112,17 @@ type firstStart struct {
 func (s *firstStart) waitForLeader(ctx context.Context) error {
 	name, members := s.record.Name, s.current.GetValidators(s.record.ID).Members
 	var replicas []netdir.ReplicaStatus
+	var outdated []string
 	for startedAt := time.Now(); ctx.Err() == nil; timeutil.Sleep(ctx, restorePollInterval) {
 		listed := ListReplicaStatuses(ctx, s.requests.credentials, s.current, s.record.ID)
 		if ctx.Err() != nil {
 			break
+		}
+		outdated = nil
+		for _, status := range listed {
+			if status.IsEarlierRelease() {
+				outdated = append(outdated, status.Name)
+			}
 		}
 		replicas = slices.DeleteFunc(listed, func(status netdir.ReplicaStatus) bool { return status.Term == 0 && !isEmpty(status) })
 		var err error
@@ -114,6 +142,9 @@ func (s *firstStart) waitForLeader(ctx context.Context) error {
 	}
 	if hasElected(replicas) {
 		return ir.Errorf(ir.CodeUnavailable, "%s has started before, and has no leader; see `hopgate health`", name)
+	}
+	if len(outdated) > 0 {
+		return newUpgradeError(s.current, name, outdated)
 	}
 	return ir.Errorf(ir.CodeUnavailable, "%s has no leader: %d of its %d replicas answer, and a first start needs %d; "+
 		"start its hosts, check `hopgate health`, and repeat the command", name, len(replicas), len(members), getFirstQuorum(len(members)))

@@ -85,7 +85,7 @@ func (l *HostLoss) inspectLedger(ctx context.Context, record *registry.Ledger) (
 	if len(lost) == 0 {
 		return false, nil
 	}
-	var silent, damaged []string
+	var silent, outdated, damaged []string
 	currentCount, majority := 0, (len(lost)+len(survivors))/2+1
 	for _, name := range survivors {
 		process := l.current.GetProcess(name)
@@ -95,6 +95,8 @@ func (l *HostLoss) inspectLedger(ctx context.Context, record *registry.Ledger) (
 			silent = append(silent, name+" on host "+process.Host)
 		case status.State != string(ledger.RoleRecovering) && !status.AwaitsRestore:
 			currentCount++
+		case status.IsEarlierRelease(): // It neither reports the state of its disk nor accepts a declaration.
+			outdated = append(outdated, name)
 		case !status.HasOriginalDisk:
 			damaged = append(damaged, name)
 		}
@@ -107,6 +109,8 @@ func (l *HostLoss) inspectLedger(ctx context.Context, record *registry.Ledger) (
 	case len(silent) > 0:
 		return false, ir.Errorf(ir.CodeUnavailable, "ledger %s also needs %s; start that host or, if it is permanently lost "+
 			"too, name it with --also-lost", record.Name, strings.Join(silent, ", "))
+	case len(outdated) > 0:
+		return false, newUpgradeError(l.current, record.Name, outdated)
 	case len(lost)+len(damaged) >= majority:
 		return false, ir.Errorf(ir.CodeRolledBack, "only %s may have the last final blocks of ledger %s, because %s cannot show "+
 			"an original disk", strings.Join(lost, ", "), record.Name, strings.Join(damaged, ", "))

@@ -140,6 +140,12 @@ func (l *launcher) restartProcess(ctx context.Context, process *registry.Process
 		timeutil.Sleep(ctx, reconnectDelay)
 		return ctx.Err()
 	}
+	if err := l.waitUntilListening(ctx, process.Name, checkRunning); err != nil {
+		return err
+	}
+	if l.probe.isUnstarted(ctx, l.refreshRegistry(), groups[0]) {
+		return nil // It becomes healthy with its ledger's first start.
+	}
 	return l.waitUntilHealthy(ctx, process.Name, checkRunning)
 }
 

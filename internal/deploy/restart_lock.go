@@ -34,7 +34,13 @@ var (
 	errRestartPending = errors.New("another command has not finished its rolling restart")
 	errMembersStopped = errors.New("start them first with `hopgate up`")
 	errMembersInvalid = errors.New("repair them first; `hopgate health` prints their remedies")
+	// errDrained is the state of a member whose host may stop at any time.
+	errDrained = errors.New("drained")
 )
+
+func newDrainedError(host string) error {
+	return fmt.Errorf("%w; `hopgate host resume %s` ends that", errDrained, host)
+}
 
 // pendingRestartError is errRestartPending for one peer.
 type pendingRestartError struct {
@@ -64,7 +70,10 @@ func (l *launcher) checkMember(ctx context.Context, name string, peers []string)
 			return &pendingRestartError{peer: peer, hasLease: hasLease}
 		}
 	}
-	return l.probe.checkReady(ctx, current, member, status, err)
+	if err = l.probe.checkReady(ctx, current, member, status, err); err == nil && status.IsDrained {
+		return newDrainedError(member.Host)
+	}
+	return err
 }
 
 // checkMembers runs checkMember for names concurrently, and adds the errors to failures. It ends with the first
@@ -134,8 +143,14 @@ func (l *launcher) checkQuorumWithout(
 	if err != nil {
 		return nil, explainPendingRestart(name, err)
 	}
+	current := l.refreshRegistry()
+	for peer, err := range failures {
+		if errors.Is(err, errDrained) && current.GetProcess(peer).Host == current.GetProcess(name).Host {
+			failures[peer] = nil // The drain has checked the quorum without the whole host.
+		}
+	}
 	for _, group := range groups {
-		if err := checkTolerance(name, group, failures); err != nil {
+		if err := checkTolerance(name, group, failures); err != nil && !l.probe.isUnstarted(ctx, current, group) {
 			return nil, err
 		}
 	}
@@ -152,7 +167,7 @@ func checkTolerance(name string, group topology.QuorumGroup, failures map[string
 		if err != nil {
 			unhealthy = append(unhealthy, fmt.Sprintf("%s (%v)", member, err))
 		}
-		if errors.Is(err, syscall.ECONNREFUSED) {
+		if errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, errDrained) {
 			stoppedCount++
 		} else if errors.Is(err, errKeyMissing) || ir.GetCode(err) == ir.CodeUnauthorized {
 			invalidCount++

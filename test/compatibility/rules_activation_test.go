@@ -24,9 +24,9 @@ func TestRulesAreNotActivatedBesideAProcessOfRulesV3(t *testing.T) {
 					upgradeProcess(process.Name)
 				}
 			}
-			for _, arguments := range [][]string{{"activate-rules"}, {"move-sequencer", "b"}} {
+			for version, arguments := range map[string][]string{"5": {"activate-rules"}, "4": {"move-sequencer", "b"}} {
 				result := network.Run(append([]string{"registry"}, arguments...)...)
-				if result.ExitCode != 1 || !strings.Contains(result.Stderr, "without rules version 4") {
+				if result.ExitCode != 1 || !strings.Contains(result.Stderr, "without rules version "+version) {
 					t.Fatalf("%s gives %+v, expected a refusal", arguments[0], result)
 				}
 			}

@@ -57,6 +57,7 @@ func TestDrainedHostStopsAndIsReplacedWithItsAgents(t *testing.T) {
 		}
 	}
 	requireFailure(t, d.hosts[other].Run("down", "--host", other), "would break the quorum of a-validators")
+	requireFailure(t, d.hosts[other].Run("restart", "--rolling"), "`hopgate host resume "+old+"`")
 	requireFailure(t, d.Run("host", "replace", old, "spare", "--address", "127.0.0.1"), "still runs on host "+old)
 	oldDirectory.MustRun("down", "--host", old)
 	requireFailure(t, d.Run("host", "replace", old, other), "would hold 2 of the 4 members of a-validators")
