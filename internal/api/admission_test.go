@@ -77,6 +77,25 @@ func TestAdmissionEnforcesRolesOnEveryPath(t *testing.T) {
 	expectAdmission("unregistered", hopgatev1connect.LedgerServiceReadInboxProcedure, false)
 }
 
+func TestAgentsCertificateReadsNoApplicationData(t *testing.T) {
+	f := newReadFixture(t)
+	f.GetNewestRegistry = func() *registry.Registry { return f.network.Registry }
+	handler := f.addAdmission(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	relayer := f.network.Registry.Records().Ledgers[0].Relayers[0]
+	for _, target := range listPaths() {
+		for _, name := range []string{relayer, netdir.OperatorTool} {
+			request, response, expectedCode := newClientRequest(t, name, target, "{}"), httptest.NewRecorder(), http.StatusOK
+			request.TLS.PeerCertificates[0].Subject.OrganizationalUnit = []string{string(keys.KindProcess)}
+			if name == relayer && procedures[target].role == registry.ClientReader {
+				expectedCode = http.StatusForbidden
+			}
+			if handler.ServeHTTP(response, request); response.Code != expectedCode {
+				t.Errorf("%s answers %s with %d %s, expected %d", target, name, response.Code, response.Body, expectedCode)
+			}
+		}
+	}
+}
+
 func TestLaggingReplicaAdmitsAClientWhoseRoleWasRaised(t *testing.T) {
 	f := newReadFixture(t)
 	record := *f.network.Registry.GetClient("admin")
