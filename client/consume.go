@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/apps/inbox"
+	"github.com/fallowmere/hopgate/internal/timeutil"
 	"github.com/fallowmere/hopgate/ir"
 	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
 )
@@ -119,11 +120,31 @@ func (w *groupWorker) buildCall(action inbox.Action) inbox.GroupCall {
 	return call
 }
 
+// sendCall awaits the answer to a join for up to getJoinTimeout after the end of ctx. The ledger applies it anyway,
+// and the worker needs its lease to leave.
+func (w *groupWorker) sendCall(ctx context.Context, call inbox.GroupCall) (inbox.GroupResult, error) {
+	if call.Action != inbox.ActionJoin || ctx.Err() != nil {
+		return w.client.callGroup(ctx, w.ledgerName, call)
+	}
+	joinContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() {
+		timeutil.Sleep(joinContext, w.getJoinTimeout())
+		cancel()
+	})()
+	return w.client.callGroup(joinContext, w.ledgerName, call)
+}
+
+// getJoinTimeout is the lease's timeout, but with at most the default worker timeout.
+func (w *groupWorker) getJoinTimeout() time.Duration {
+	return w.leaseTimeout - max(w.options.WorkerTimeout-DefaultWorkerTimeout, 0)
+}
+
 // renewLease repeats call, a join or a commit, until the ledger has decided it.
 func (w *groupWorker) renewLease(ctx context.Context, call inbox.GroupCall) (inbox.GroupResult, error) {
 	for {
 		expiresAt := time.Now().Add(w.leaseTimeout)
-		result, err := w.client.callGroup(ctx, w.ledgerName, call)
+		result, err := w.sendCall(ctx, call)
 		if err == nil {
 			w.expiresAt.Store(&expiresAt)
 			return result, nil

@@ -205,3 +205,20 @@ func TestWorkerStartsNoEntryAfterItsLeaseMayHaveExpired(t *testing.T) {
 		t.Errorf("the worker ended with %v", err)
 	}
 }
+
+func TestWorkerThatStopsDuringItsJoinLeaves(t *testing.T) {
+	t.Parallel()
+	n := testnet.Start(t, testnet.Options{Topology: "ledgers: [{name: alpha, replicas: 4, finality_delay_ms: 3000}]\nclients: [{name: alice}]"})
+	n.MustRun(strings.Fields("inbox --ledger alpha --group billing --create")...)
+	ctx, sdk := openServiceClient(t, n)
+	stopping, cancel := context.WithTimeout(ctx, 2*time.Second) // The join is not final by then.
+	defer cancel()
+	err := sdk.Consume(stopping, "alpha", "billing", client.ConsumeOptions{WorkerTimeout: time.Hour}, func(client.GroupEntry) error { return nil })
+	if !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("Consume returns %v, expected the context's error", err)
+	}
+	n.MustRun(strings.Fields("inbox --ledger alpha --group later --create")...) // It is final after the join.
+	if group := testnet.RunJSON[client.InboxGroup](n, "inbox", "--ledger", "alpha", "--groups")[0]; group.WorkerCount != 0 {
+		t.Errorf("group %s has %d workers, expected 0", group.Name, group.WorkerCount)
+	}
+}
