@@ -102,15 +102,30 @@ func (e *endpoint) closeSockets() {
 // ranking holds the indices of a ledger's last known leader and of the replica that last served a read.
 type ranking struct{ leader, reader atomic.Int32 }
 
+// certificateError is a handshake's failure on the client's own certificate, or on a replica's that it cannot trust.
+type certificateError struct{ error }
+
 // newTLSConfig returns the configuration for the replica called name, which also refuses its
 // revoked certificates.
 func (c *Client) newTLSConfig(name string) *tls.Config {
 	config := c.config.NewTLSConfig(name).Clone()
+	if getCertificate := config.GetClientCertificate; getCertificate != nil {
+		// The replica's alert would name no cause, and can be lost in the reset of the connection.
+		config.GetClientCertificate = func(request *tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			certificate, err := getCertificate(request)
+			if err == nil && certificate.Leaf != nil && time.Now().After(certificate.Leaf.NotAfter) {
+				return nil, &certificateError{keys.NewExpiryError(certificate.Leaf)}
+			}
+			return certificate, err
+		}
+	}
 	verifyServer := config.VerifyConnection
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		if verifyServer != nil {
-			if err := verifyServer(state); err != nil {
-				return err
+			if err := verifyServer(state); err != nil && time.Now().After(state.PeerCertificates[0].NotAfter) {
+				return err // That is an outage, which a renewal on the replica's host ends.
+			} else if err != nil {
+				return &certificateError{err}
 			}
 		}
 		minGeneration := c.Registry().GetGeneration(name)
@@ -154,14 +169,28 @@ func (e *endpoint) Do(request *http.Request) (*http.Response, error) {
 	response, err := e.transport.RoundTrip(request)
 	if err == nil {
 		body := response.Body
-		response.Body = &cancellableBody{ReadCloser: body, stop: context.AfterFunc(request.Context(), func() { body.Close() })}
+		onRead, _ := request.Context().Value(readObserverKey{}).(func())
+		response.Body = &cancellableBody{ReadCloser: body, onRead: onRead, stop: context.AfterFunc(request.Context(), func() { body.Close() })}
 	}
 	return response, err
 }
 
+// readObserverKey is the context key of a function that the reader of a response calls whenever bytes have arrived.
+type readObserverKey struct{}
+
 type cancellableBody struct {
 	io.ReadCloser
 	stop func() bool
+	// onRead may be nil.
+	onRead func()
+}
+
+func (b *cancellableBody) Read(buffer []byte) (int, error) {
+	count, err := b.ReadCloser.Read(buffer)
+	if count > 0 && b.onRead != nil {
+		b.onRead()
+	}
+	return count, err
 }
 
 func (b *cancellableBody) Close() error {

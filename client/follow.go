@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"io"
 
 	"connectrpc.com/connect"
@@ -27,21 +28,28 @@ const (
 // streamMethod is a method expression such as service.FollowLog.
 type streamMethod[Request, Response any] func(service, context.Context, *connect.Request[Request]) (*connect.ServerStreamForClient[Response], error)
 
-// follow passes a server stream's messages to visit until ctx ends, visit fails or the ledger
-// refuses the request. After a failure it opens the stream on another replica with a new request.
+// follow passes a server stream's messages to visit until ctx ends, visit fails, the ledger refuses the request, or
+// a certificate fails the handshakes with most replicas.
+// After a failure it opens the stream on another replica with a new request.
 func follow[Request, Response any](ctx context.Context, c *Client, ledger ir.LedgerID, method streamMethod[Request, Response], newRequest func() *Request, visit func(*Response) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.lifetime, cancel)()
 	policy := failover{client: c}
 	replicas := c.awaitReplicas(ctx, ledger)
+	// untrusted has the replicas whose handshakes have failed on a certificate since the last message.
+	untrusted := map[string]bool{}
 	for index := c.selectReader(replicas); ; replicas = c.awaitReplicas(ctx, ledger) {
 		current := policy.connect(ctx, replicas, index)
-		stream, err := method(current.replica.service, current.ctx, connect.NewRequest(newRequest()))
+		// A large message on a slow link takes longer than any timeout, so each part of it counts.
+		streamContext := context.WithValue(current.ctx, readObserverKey{}, func() {
+			current.watchdog.Reset(policy.getTimeout())
+			c.startPoll(ledger)
+		})
+		stream, err := method(current.replica.service, streamContext, connect.NewRequest(newRequest()))
 		var visitErr error
 		if err == nil {
 			for visitErr == nil && stream.Receive() {
-				c.startPoll(ledger)
 				if err = c.checkConfirmation(current.replica); err != nil {
 					break
 				}
@@ -58,6 +66,13 @@ func follow[Request, Response any](ctx context.Context, c *Client, ledger ir.Led
 		}
 		if !failure.isRetryable() {
 			return failure.cause
+		}
+		if refusal, ok := errors.AsType[*certificateError](err); ok {
+			if untrusted[current.replica.name] = true; len(untrusted) > len(replicas.endpoints)/2 {
+				return ir.AsError(refusal.error, ir.CodeUnauthorized)
+			}
+		} else if !current.firstMessageAt.IsZero() {
+			clear(untrusted)
 		}
 		index = policy.selectNext(ctx, replicas, index, failure)
 	}

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"slices"
 	"sync"
 	"time"
@@ -27,14 +28,23 @@ func (c *Client) Query(ctx context.Context, ledgerName, application string, requ
 }
 
 // CertifyHistory returns a certificate for the checkpoint of the history record at index, and the
-// signed revisions that a proof from that record needs.
+// signed revisions that a proof from that record needs. The caller must not change their bytes.
 func (c *Client) CertifyHistory(ctx context.Context, ledgerName string, index uint64) (certificate ir.Quorum, revisions [][]byte, err error) {
-	response, err := readByName(ctx, c, ledgerName, service.CertifyHistory, &hopgatev1.CertifyHistoryRequest{Index: index})
+	known := c.Registry().Revisions()
+	request := &hopgatev1.CertifyHistoryRequest{Index: index, KnownRevision: uint64(len(known))}
+	if len(known) > 0 {
+		hash := sha256.Sum256(known[len(known)-1])
+		request.KnownRevisionHash = hash[:]
+	}
+	response, err := readByName(ctx, c, ledgerName, service.CertifyHistory, request)
 	if err != nil {
 		return ir.Quorum{}, nil, err
 	}
+	if response.OmittedCount > request.KnownRevision {
+		return ir.Quorum{}, nil, ir.Errorf(ir.CodeMalformed, "the response omits %d revisions, expected at most %d", response.OmittedCount, len(known))
+	}
 	certificate, err = ir.DecodeQuorum(response.Certificate)
-	return certificate, response.Revisions, err
+	return certificate, slices.Concat(known[:response.OmittedCount], response.Revisions), err
 }
 
 // LogBounds says that a log retains the records from First to Next - 1. Following the log after

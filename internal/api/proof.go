@@ -1,8 +1,10 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -162,9 +164,14 @@ func (s *server) CertifyHistory(
 		}
 		current, certificate := certified.registry, certified.certificate
 		count := current.FindRevision(revision, verifier.ListCertificateKeys(current, checkpoint, certificate))
-		response := &hopgatev1.CertifyHistoryResponse{
-			Certificate: certificate.Append(nil), Revisions: current.Revisions()[:count],
+		response := &hopgatev1.CertifyHistoryResponse{Certificate: certificate.Append(nil)}
+		if known := request.Msg.KnownRevision; known > 0 && known <= current.Revision() {
+			// Each revision has the hash of the one before it.
+			if hash := sha256.Sum256(current.Revisions()[known-1]); bytes.Equal(hash[:], request.Msg.KnownRevisionHash) {
+				response.OmittedCount = min(known, count)
+			}
 		}
+		response.Revisions = current.Revisions()[response.OmittedCount:count]
 		return response, getCaller(ctx).response.reserve(proto.Size(response))
 	})
 	if err != nil {

@@ -78,15 +78,20 @@ func (c *Credentials) getCertificate() *tls.Certificate {
 	return c.current
 }
 
+// NewExpiryError returns the error for an expired certificate that the authority has signed.
+func NewExpiryError(certificate *x509.Certificate) error {
+	return ir.Errorf(ir.CodeUnauthorized,
+		"certificate of %[1]q has expired; run `hopgate certificate renew %[1]s` in the operator's directory",
+		certificate.Subject.CommonName)
+}
+
 func (c *Credentials) verifyCertificate(certificate *x509.Certificate, usage x509.ExtKeyUsage) (Identity, error) {
 	options := x509.VerifyOptions{Roots: c.roots, KeyUsages: []x509.ExtKeyUsage{usage}}
 	if _, err := certificate.Verify(options); err != nil {
 		// The name goes into a command only if the authority has signed it.
 		options.CurrentTime = certificate.NotAfter
 		if _, errAtExpiry := certificate.Verify(options); errAtExpiry == nil && time.Now().After(certificate.NotAfter) {
-			return Identity{}, ir.Errorf(ir.CodeUnauthorized,
-				"certificate of %[1]q has expired; run `hopgate certificate renew %[1]s` in the operator's directory",
-				certificate.Subject.CommonName)
+			return Identity{}, NewExpiryError(certificate)
 		}
 		return Identity{}, ir.Errorf(ir.CodeUnauthorized, "certificate of %q is not valid in this network; issue a new one from its authority: %v",
 			certificate.Subject.CommonName, err)

@@ -2381,9 +2381,12 @@ func (x *GetProofResponse) GetProof() []byte {
 type CertifyHistoryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The record's index in the history log.
-	Index         uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Index uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// The number and the SHA-256 of the caller's last signed revision, or neither.
+	KnownRevision     uint64 `protobuf:"varint,2,opt,name=known_revision,json=knownRevision,proto3" json:"known_revision,omitempty"`
+	KnownRevisionHash []byte `protobuf:"bytes,3,opt,name=known_revision_hash,json=knownRevisionHash,proto3" json:"known_revision_hash,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CertifyHistoryRequest) Reset() {
@@ -2423,12 +2426,28 @@ func (x *CertifyHistoryRequest) GetIndex() uint64 {
 	return 0
 }
 
+func (x *CertifyHistoryRequest) GetKnownRevision() uint64 {
+	if x != nil {
+		return x.KnownRevision
+	}
+	return 0
+}
+
+func (x *CertifyHistoryRequest) GetKnownRevisionHash() []byte {
+	if x != nil {
+		return x.KnownRevisionHash
+	}
+	return nil
+}
+
 type CertifyHistoryResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The validators' quorum in its canonical encoding.
 	Certificate []byte `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
-	// The signed revisions, from number 1 on, that the record and the certificate need.
-	Revisions     [][]byte `protobuf:"bytes,2,rep,name=revisions,proto3" json:"revisions,omitempty"`
+	// The signed revisions, after the first omitted_count, that the record and the certificate need.
+	Revisions [][]byte `protobuf:"bytes,2,rep,name=revisions,proto3" json:"revisions,omitempty"`
+	// At most known_revision, and 0 unless the ledger has that revision.
+	OmittedCount  uint64 `protobuf:"varint,3,opt,name=omitted_count,json=omittedCount,proto3" json:"omitted_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2475,6 +2494,13 @@ func (x *CertifyHistoryResponse) GetRevisions() [][]byte {
 		return x.Revisions
 	}
 	return nil
+}
+
+func (x *CertifyHistoryResponse) GetOmittedCount() uint64 {
+	if x != nil {
+		return x.OmittedCount
+	}
+	return 0
 }
 
 type ListRefusalsRequest struct {
@@ -4240,12 +4266,15 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\tR\x06digest\"(\n" +
 	"\x10GetProofResponse\x12\x14\n" +
-	"\x05proof\x18\x01 \x01(\fR\x05proof\"-\n" +
+	"\x05proof\x18\x01 \x01(\fR\x05proof\"\x84\x01\n" +
 	"\x15CertifyHistoryRequest\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\"X\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12%\n" +
+	"\x0eknown_revision\x18\x02 \x01(\x04R\rknownRevision\x12.\n" +
+	"\x13known_revision_hash\x18\x03 \x01(\fR\x11knownRevisionHash\"}\n" +
 	"\x16CertifyHistoryResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12\x1c\n" +
-	"\trevisions\x18\x02 \x03(\fR\trevisions\"A\n" +
+	"\trevisions\x18\x02 \x03(\fR\trevisions\x12#\n" +
+	"\romitted_count\x18\x03 \x01(\x04R\fomittedCount\"A\n" +
 	"\x13ListRefusalsRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"G\n" +
