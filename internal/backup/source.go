@@ -13,6 +13,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/ledger"
 	"github.com/fallowmere/hopgate/internal/statemachine"
+	"github.com/fallowmere/hopgate/internal/storage"
 	"github.com/fallowmere/hopgate/internal/timeutil"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -26,6 +27,9 @@ const (
 	chunkSize   = 1 << 20
 	pauseFactor = 7
 	maxPause    = 2 * time.Second
+	// errorTrailer has the cause of a truncated stream, and errorKindTrailer one of the kinds below or nothing.
+	errorTrailer, errorKindTrailer = "Hopgate-Error", "Hopgate-Error-Kind"
+	kindRevoked, kindCorrupt       = "revoked", "corrupt"
 )
 
 // Source streams backups of one replica, without their checksums. It does not authorize its callers.
@@ -55,17 +59,27 @@ func (s *Source) ServeHTTP(response http.ResponseWriter, request *http.Request) 
 	}
 	defer stream.Close()
 	response.Header().Set("Content-Type", "application/octet-stream")
+	response.Header()["Trailer"] = []string{errorTrailer, errorKindTrailer}
 	encoded, err := header.encode()
 	if err == nil {
 		err = copyWithPauses(request.Context(), response, io.MultiReader(bytes.NewReader(encoded), stream))
 	}
-	if err != nil { // The receiver finds the stream truncated.
-		s.Logger.Warn("cannot send a backup", "ledger", s.Ledger, "error", err)
+	if err == nil {
+		return
 	}
+	s.Logger.Warn("cannot send a backup", "ledger", s.Ledger, "error", err)
+	response.Header().Set(errorTrailer, err.Error())
+	if errors.Is(err, storage.ErrSnapshotRevoked) {
+		response.Header().Set(errorKindTrailer, kindRevoked)
+	} else if errors.Is(err, storage.ErrCorrupt) {
+		response.Header().Set(errorKindTrailer, kindCorrupt)
+	}
+	// An actor that has stopped needs no report.
+	_ = s.RunEvent(context.WithoutCancel(request.Context()), func() { stream.HandleError(err) })
 }
 
 // openStream returns a state with every block that any replica has applied before the call.
-func (s *Source) openStream(ctx context.Context) (header Header, stream io.ReadCloser, err error) {
+func (s *Source) openStream(ctx context.Context) (header Header, stream *ledger.BackupStream, err error) {
 	ctx, cancel := context.WithTimeout(ctx, openTimeout)
 	defer cancel()
 	header = Header{LedgerID: s.Ledger, Replica: s.ReplicaName, TakenAt: time.Now().UTC()}
@@ -126,14 +140,12 @@ func copyWithPauses(ctx context.Context, output io.Writer, input io.Reader) erro
 		startedAt := time.Now()
 		size, readErr := io.ReadFull(input, buffer)
 		pause := min(pauseFactor*time.Since(startedAt), maxPause)
-		if _, err := output.Write(buffer[:size]); err != nil {
-			return err
-		}
-		if errors.Is(readErr, io.EOF) || errors.Is(readErr, io.ErrUnexpectedEOF) {
-			return nil
-		}
-		if readErr != nil {
+		isComplete := readErr == io.EOF || readErr == io.ErrUnexpectedEOF //nolint:errorlint // A wrapped one is a truncated file.
+		if readErr != nil && !isComplete {
 			return readErr
+		}
+		if _, err := output.Write(buffer[:size]); err != nil || isComplete {
+			return err
 		}
 		if !timeutil.Sleep(ctx, pause) {
 			return ctx.Err()

@@ -32,11 +32,18 @@ const (
 	// stallTimeout ends the transfer from a replica that has sent nothing for that long.
 	stallTimeout = 15 * time.Second
 	// sourceTimeout covers an election, and replicas that answer late.
-	sourceTimeout = 5 * time.Second
-	reportTimeout = 10 * time.Second
-	maxErrorSize  = 1024
+	sourceTimeout   = 5 * time.Second
+	recoveryTimeout = 2 * time.Minute
+	reportTimeout   = 10 * time.Second
+	maxErrorSize    = 1024
 	// maxUnsyncedBytes bounds each sync of the output, behind which the logs of replicas on the same disk wait.
 	maxUnsyncedBytes = 2 << 20
+)
+
+var (
+	// errTooSlow ends a backup, because every other replica would end the transfer too.
+	errTooSlow       = errors.New("write the backup to a faster disk or over a faster link, or give the replicas more free space")
+	errCorruptSource = errors.New("the replica has found corrupt data, and recovers from its peers")
 )
 
 // Request is the parameters of Take.
@@ -50,6 +57,9 @@ type Request struct {
 	OutputPath string
 	Logf       func(format string, arguments ...any)
 	OnProgress ProgressFunc
+
+	// targetPath is the result of resolveOutput.
+	targetPath string
 }
 
 // Plan runs the checks of Take, and returns the replicas in the order in which it tries them: the followers, and then
@@ -67,7 +77,10 @@ func (r *Request) Plan(ctx context.Context) (sources []string, err error) {
 	if members := r.Registry.GetValidators(id).Members; r.Replica != "" && !slices.Contains(members, r.Replica) {
 		return nil, ir.Errorf(ir.CodeInvalidArgument, "the replica is %q, expected one of %q", r.Replica, members)
 	}
-	if err := checkOutput(r.OutputPath, r.Registry.Network(), id); err != nil {
+	if r.targetPath, err = resolveOutput(r.OutputPath); err != nil {
+		return nil, err
+	}
+	if err := checkOutput(r.targetPath, r.Registry.Network(), id); err != nil {
 		return nil, err
 	}
 	for deadline := time.Now().Add(sourceTimeout); time.Now().Before(deadline); {
@@ -95,6 +108,20 @@ func (r *Request) listSources(ctx context.Context, id ir.LedgerID) (sources []st
 }
 
 func (r *Request) getCredentials() *keys.Credentials { return r.Client.Credentials }
+
+// resolveOutput returns the file to which path leads if it is a symbolic link, which a rename would replace, and otherwise
+// path. It refuses a link without a target, which may be on a volume that is not mounted.
+func resolveOutput(path string) (string, error) {
+	if _, err := os.Readlink(path); err != nil {
+		return path, nil //nolint:nilerr // checkOutput reports a path that is unusable.
+	}
+	target, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return "", ir.Errorf(ir.CodeInvalidArgument, "%s is a symbolic link without a target (%v); mount or create that file, "+
+			"which may be empty, or choose another output file", path, err)
+	}
+	return target, nil
+}
 
 // checkOutput fails if path has anything but a backup of the ledger id in network.
 func checkOutput(path string, network ir.Hash, id ir.LedgerID) error {
@@ -125,7 +152,7 @@ func (r *Request) Take(ctx context.Context) (file *File, err error) {
 	if err != nil {
 		return nil, err
 	}
-	partial, err := lockPartialFile(r.OutputPath + ".partial")
+	partial, err := lockPartialFile(r.targetPath + ".partial")
 	if err != nil {
 		return nil, err
 	}
@@ -133,16 +160,21 @@ func (r *Request) Take(ctx context.Context) (file *File, err error) {
 	for _, source := range sources {
 		r.Logf("Reading the state of %s.", source)
 		file, err = r.download(ctx, source, partial)
-		if _, isLocal := errors.AsType[*fs.PathError](err); err == nil || isLocal || ctx.Err() != nil {
+		if _, isLocal := errors.AsType[*fs.PathError](err); err == nil || isLocal || errors.Is(err, errTooSlow) || ctx.Err() != nil {
 			break
 		}
 		r.Logf("%s has failed: %v.", source, err)
+		// If the next source had corrupt data too, the ledger could lose its quorum.
+		if errors.Is(err, errCorruptSource) && r.Replica == "" && !r.waitForRecovery(ctx, source) {
+			err = fmt.Errorf("%s has not recovered yet; repeat the command once `hopgate health` reports no problem", source)
+			break
+		}
 	}
 	if err == nil {
 		_, err = partial.Write(file.Checksum[:])
 	}
 	if err == nil {
-		err = atomicfile.Commit(partial, r.OutputPath)
+		err = atomicfile.Commit(partial, r.targetPath)
 	}
 	if err != nil {
 		_ = os.Remove(partial.Name()) // The next backup reuses a remaining file.
@@ -151,6 +183,18 @@ func (r *Request) Take(ctx context.Context) (file *File, err error) {
 	file.Path = r.OutputPath
 	r.reportBackup(ctx, file)
 	return file, nil
+}
+
+// waitForRecovery reports whether the replica called name serves within recoveryTimeout.
+func (r *Request) waitForRecovery(ctx context.Context, name string) bool {
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	for id, _ := r.Registry.ResolveLedger(r.Ledger); !slices.Contains(r.listSources(ctx, id), name); {
+		if !timeutil.Sleep(ctx, servicePollInterval) {
+			return false
+		}
+	}
+	return true
 }
 
 // lockPartialFile opens the temporary file at path, which an interrupted command may have left.
@@ -185,16 +229,24 @@ func (r *Request) download(ctx context.Context, source string, output *os.File) 
 	defer cancel(nil)
 	timer := time.AfterFunc(openTimeout+stallTimeout, func() { cancel(errors.New("the transfer has stalled")) })
 	defer timer.Stop()
-	body, err := r.sendRequest(ctx, http.MethodGet, source, netdir.BackupPath)
+	response, err := r.sendRequest(ctx, http.MethodGet, source, netdir.BackupPath)
 	if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}
-	defer body.Close()
-	file, err := readContents(ctx, io.TeeReader(stallReader{body, timer}, &syncingWriter{file: output}), newStreamChecker, r.OnProgress)
-	if err != nil {
-		return nil, cmp.Or(context.Cause(ctx), err)
+	defer response.Body.Close()
+	input := io.TeeReader(stallReader{response.Body, timer}, &syncingWriter{file: output})
+	file, err := readContents(ctx, input, newStreamChecker, r.OnProgress)
+	switch cause, kind := response.Trailer.Get(errorTrailer), response.Trailer.Get(errorKindTrailer); {
+	case err == nil:
+		return file, nil
+	case kind == kindRevoked:
+		return nil, fmt.Errorf("%s has ended the transfer: %q; %w", source, cause, errTooSlow)
+	case kind == kindCorrupt:
+		return nil, fmt.Errorf("%w: %q", errCorruptSource, cause)
+	case cause != "":
+		return nil, fmt.Errorf("it cannot read its state: %q", cause)
 	}
-	return file, nil
+	return nil, cmp.Or(context.Cause(ctx), err)
 }
 
 // syncingWriter syncs file after every maxUnsyncedBytes.
@@ -223,7 +275,7 @@ func (r stallReader) Read(buffer []byte) (int, error) {
 	return r.Reader.Read(buffer)
 }
 
-func (r *Request) sendRequest(ctx context.Context, method, replica, path string) (io.ReadCloser, error) {
+func (r *Request) sendRequest(ctx context.Context, method, replica, path string) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, "https://"+r.Registry.GetProcess(replica).APIAddress+path, http.NoBody)
 	if err != nil {
 		return nil, err
@@ -240,7 +292,7 @@ func (r *Request) sendRequest(ctx context.Context, method, replica, path string)
 		text, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorSize))
 		return nil, fmt.Errorf("%s: %q", response.Status, bytes.TrimSpace(text))
 	}
-	return response.Body, nil
+	return response, nil
 }
 
 // reportBackup lets the replicas export the age of file. One that misses it keeps the age of an earlier backup.
@@ -251,8 +303,8 @@ func (r *Request) reportBackup(ctx context.Context, file *File) {
 	var group sync.WaitGroup
 	for _, name := range r.Registry.GetValidators(file.LedgerID).Members {
 		group.Go(func() {
-			if body, err := r.sendRequest(ctx, http.MethodPost, name, path); err == nil {
-				body.Close()
+			if response, err := r.sendRequest(ctx, http.MethodPost, name, path); err == nil {
+				response.Body.Close()
 			}
 		})
 	}

@@ -1,9 +1,12 @@
 package ledger
 
 import (
+	"errors"
 	"io"
 
+	"github.com/fallowmere/hopgate/internal/ledger/eventloop"
 	"github.com/fallowmere/hopgate/internal/ledger/raftlog"
+	"github.com/fallowmere/hopgate/internal/storage"
 )
 
 // A stored state is a consistent backup with only final blocks: it ends with a whole entry, which is applied and proven.
@@ -11,15 +14,32 @@ import (
 // GetBackupIndex returns the log index that a backup needs in order to have every block that is applied now.
 func (r *Replica) GetBackupIndex() uint64 { return r.applied.GetStartedIndex() }
 
-// OpenBackup returns the snapshot stream of the stored state if that includes minIndex. Otherwise it asks for a commit
-// and returns nil, and the caller repeats the call. The stream may be used on any goroutine.
-func (r *Replica) OpenBackup(minIndex uint64) (io.ReadCloser, error) {
+// BackupStream is a snapshot stream. Read and Close may run on any goroutine.
+type BackupStream struct {
+	io.ReadCloser
+	replica *Replica
+	state   storage.State
+}
+
+// HandleError takes an error of Read. After corrupt data, the replica sets its data aside and recovers from its peers.
+func (s *BackupStream) HandleError(err error) {
+	if errors.Is(err, storage.ErrCorrupt) && s.state == s.replica.state {
+		s.replica.env.RunEvent(func() { eventloop.CheckError(err) })
+	}
+}
+
+// OpenBackup returns the stream of the stored state if that includes minIndex. Otherwise it asks for a commit and
+// returns nil, and the caller repeats the call.
+func (r *Replica) OpenBackup(minIndex uint64) (*BackupStream, error) {
 	if !r.isServing() {
 		return nil, r.newNotServingError()
 	}
 	if r.state.GetPosition().Index >= minIndex {
 		_, stream, err := r.config.Disk.OpenSnapshot()
-		return stream, err
+		if err != nil {
+			return nil, err
+		}
+		return &BackupStream{stream, r, r.state}, nil
 	}
 	if index, _ := r.committer.GetNewest(); index < minIndex {
 		r.env.RunEvent(r.committer.Expedite)

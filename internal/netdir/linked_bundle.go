@@ -84,6 +84,9 @@ func replaceLink(path, target string) error {
 	if status, err := os.Lstat(path); err == nil && status.Mode().Type() != fs.ModeSymlink {
 		return ir.Errorf(ir.CodeInvalidArgument, "%s exists, expected a data directory without a manifest and keys of its own", path)
 	}
+	if existing, _ := os.Readlink(path); existing == target { // A full volume has no space for another link.
+		return nil
+	}
 	temporary := path + "." + rand.Text()
 	if err := os.Symlink(target, temporary); err != nil {
 		return err

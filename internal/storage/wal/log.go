@@ -316,6 +316,35 @@ func (l *Log) Compact(index uint64) error {
 	return nil
 }
 
+// countObsoleteSegments returns the number of segments before that of the entry at index.
+func (l *Log) countObsoleteSegments(index uint64) int {
+	l.indexing.Lock()
+	defer l.indexing.Unlock()
+	return max(slices.Index(l.segments, l.findLocation(index).segment), 0)
+}
+
+// GetObsoleteBytes returns the size of the files that DeleteObsoleteSegments would delete.
+func (l *Log) GetObsoleteBytes(index uint64) (size uint64) {
+	for _, obsolete := range slices.Concat(l.pool.free, l.segments[:l.countObsoleteSegments(index)]) {
+		size += uint64(obsolete.capacity)
+	}
+	return size
+}
+
+// DeleteObsoleteSegments is Compact for a full disk. It deletes the spare segments too, and writes no record: until the
+// next append, Open finds the base from the oldest entry that is left.
+func (l *Log) DeleteObsoleteSegments(index uint64) error {
+	if count := l.countObsoleteSegments(index); count > 0 {
+		l.dropEntries(index)
+		l.pool.free, l.segments = append(l.pool.free, l.segments[:count]...), l.segments[count:]
+		l.summary.firstSequence = l.segments[0].sequence
+	}
+	l.pool.trimFree(0)
+	l.pool.removals.Wait()
+	// A file system may reuse the space only once the deletions are durable.
+	return diskfile.SyncDirectory(l.pool.files.FS, l.pool.files.Directory)
+}
+
 // Close syncs the log and closes its files.
 func (l *Log) Close() (err error) {
 	if l.output.IsOpen() && l.err == nil {

@@ -3,6 +3,7 @@
 package operator_test
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"os"
@@ -75,4 +76,39 @@ func TestBackupIsCurrentAndOnlyForAdministrators(t *testing.T) {
 	network.MustRun("down", "b-r1", "b-r2")
 	requireFailure(t, network.Run(arguments...), "hopgate: ")
 	network.MustRun("backup", "verify", path)
+}
+
+func TestBackupReplacesTheTargetOfASymbolicLink(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Options{Topology: pairTopology})
+	link, target := filepath.Join(t.TempDir(), "link"), filepath.Join(t.TempDir(), "b.backup")
+	network.RequireNoError(os.Symlink(target, link))
+	requireFailure(t, network.Run("backup", "--ledger", "b", "--output", link), "symbolic link without a target")
+	network.MustRun("backup", "--ledger", "b", "--output", target)
+	network.MustRun("send", "--from", "a", "--to", "b", "--payload", "later payload", "--wait")
+	network.MustRun("backup", "--ledger", "b", "--output", link)
+	if _, err := os.Readlink(link); err != nil || !strings.Contains(testnet.ReadFile(t, target), "later payload") {
+		t.Fatalf("the link is replaced (%v), or its target lacks the executed message", err)
+	}
+}
+
+func TestBackupRepairsACorruptSource(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Options{Topology: pairTopology})
+	sendMessage(network)
+	waitUntilAllServe(t, network)
+	path := filepath.Join(t.TempDir(), "b.backup")
+	arguments := []string{"backup", "--ledger", "b", "--output", path, "--replica", "b-r4"}
+	network.MustRun(arguments...)
+	dataPaths, err := filepath.Glob(network.Directory.GetDataDirectory("b-r4") + "/*.generation/queues/*.data")
+	network.RequireNoError(err)
+	for _, dataPath := range dataPaths {
+		file, err := os.OpenFile(dataPath, os.O_WRONLY, 0)
+		network.RequireNoError(err)
+		_, err = file.Write(make([]byte, len(testnet.ReadFile(t, dataPath))))
+		network.RequireNoError(errors.Join(err, file.Close()))
+	}
+	requireFailure(t, network.Run(arguments...), "has found corrupt data")
+	waitUntilAllServe(t, network)
+	network.MustRun(arguments...)
 }
