@@ -111,7 +111,7 @@ func (l *Log) Write(state storage.HardState, entries []storage.Entry) error {
 func (l *Log) AdvanceBase(appliedIndex, neededIndex, slackBytes, maxBytes uint64) bool {
 	droppedCount := sort.Search(int(appliedIndex-l.baseIndex), func(offset int) bool {
 		index := l.baseIndex + uint64(offset) + 1
-		size := l.disk.GetSize(index)
+		size := l.disk.GetFootprint(index)
 		return size < slackBytes || index > neededIndex && size < maxBytes
 	})
 	l.baseIndex += uint64(droppedCount)

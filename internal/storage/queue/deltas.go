@@ -20,6 +20,8 @@ const (
 	maxPinFactor = 2
 	// maxPinnedBytes and maxPinnedCount bound the log that a restart reads, and the memory of its index.
 	maxPinnedBytes, maxPinnedCount = 512 << 20, 1 << 17
+	// maxPinnedPadding is the space that the padding of small appends may take in addition.
+	maxPinnedPadding = 16 << 20
 	// maxDeltaExpansion bounds the records of a delta chunk, as a multiple of the chunk size.
 	maxDeltaExpansion = 8
 )
@@ -29,6 +31,8 @@ type Log interface {
 	delta.Log
 	// GetSize returns the bytes of the entries after index.
 	GetSize(index uint64) uint64
+	// GetFootprint also counts their padding.
+	GetFootprint(index uint64) uint64
 }
 
 // AttachLog sets the log to which deltas refer. It precedes BeginEntry and every read of a delta.
@@ -141,7 +145,8 @@ func (c *Commit) canPin(firstEntry, recordBytes uint64) bool {
 	log := c.store.log
 	allowance := min(maxPinFactor*recordBytes+uint64(c.store.table.maxFileBytes), maxPinnedBytes)
 	return c.previousEntryIndex-firstEntry < maxPinnedCount &&
-		log.GetSize(firstEntry-1) <= log.GetSize(c.previousEntryIndex)+allowance
+		log.GetSize(firstEntry-1) <= log.GetSize(c.previousEntryIndex)+allowance &&
+		log.GetFootprint(firstEntry-1) <= log.GetFootprint(c.previousEntryIndex)+allowance+maxPinnedPadding
 }
 
 // replaceDeltas writes the records of a delta chunk from the index first on under the same key.

@@ -19,13 +19,14 @@ const (
 	// maxWriteSize bounds one write, and the buffer that is kept between appends.
 	maxWriteSize = 2 << 20
 	// maxRecordOverhead bounds the encoding of a record without entries.
-	maxRecordOverhead = recordHeaderSize + 7*binary.MaxVarintLen64
+	maxRecordOverhead = recordHeaderSize + 7*binary.MaxVarintLen64 + paddingHeaderSize
 	// maxEntryOverhead bounds the encoding of an entry's index, term and lengths.
 	maxEntryOverhead = 4 * binary.MaxVarintLen64
 )
 
 // Log is a storage.Log in recycled segments. An Append is one record, so it is atomic.
-// GetBase, GetTerm, GetSize, Read and ReadPart may run concurrently with other methods, and wait for no write.
+// A record that is synced fills its last page, so that no write, which a power loss may tear, covers a synced record.
+// GetBase, GetTerm, GetSize, GetFootprint, Read and ReadPart may run concurrently with other methods, and wait for no write.
 type Log struct {
 	// indexing is held to change summary or entries, and by the concurrent methods to read them.
 	indexing sync.Mutex
@@ -37,7 +38,7 @@ type Log struct {
 	entries  []entryLocation
 	segments []*segment
 	pool     segmentPool
-	// output has no file while the active segment is a recovered one: records may lie beyond its torn tail.
+	// output has no file while the active segment is a recovered one that is torn, or ends within a page.
 	output          *diskfile.Appender
 	minSegmentBytes int64
 	// recentBytes counts the bytes written since the last Compact.
@@ -88,6 +89,19 @@ func (l *Log) GetSize(index uint64) uint64 {
 		return 0
 	}
 	return l.getEndBytes() - l.entries[offset].precedingBytes
+}
+
+// GetFootprint implements storage.Log.
+func (l *Log) GetFootprint(index uint64) uint64 {
+	l.indexing.Lock()
+	defer l.indexing.Unlock()
+	first := l.findLocation(max(index, l.summary.baseIndex) + 1)
+	if first.segment == nil {
+		return 0
+	}
+	last := &l.entries[len(l.entries)-1]
+	storedBytes := last.segment.logOffset + int64(last.offset) - first.segment.logOffset - int64(first.offset)
+	return max(l.getEndBytes()-first.precedingBytes, uint64(storedBytes)+uint64(last.length))
 }
 
 func (l *Log) getEndBytes() uint64 {
@@ -203,13 +217,14 @@ func (l *Log) write(summary logSummary, entries []storage.Entry, sync bool) erro
 }
 
 func (l *Log) writeRecord(summary logSummary, entries []storage.Entry, size int64, sync bool) error {
-	if !l.output.IsOpen() || l.getActive().length+size > l.getActive().capacity {
+	if !l.output.IsOpen() || diskfile.RoundUpToPage(l.getActive().length+size) > l.getActive().capacity {
 		if err := l.startSegment(); err != nil {
 			return err
 		}
 	}
 	active := l.getActive()
-	parts, locations := encodeRecord(active, summary, entries, &l.compressor)
+	start := active.length
+	parts, locations := encodeRecord(active, summary, entries, &l.compressor, sync)
 	if cap(l.compressor.frames) > 2*maxWriteSize {
 		l.compressor.frames = nil
 	}
@@ -217,7 +232,7 @@ func (l *Log) writeRecord(summary logSummary, entries []storage.Entry, size int6
 		return err
 	}
 	active.capacity = max(active.capacity, active.length)
-	l.recentBytes += size
+	l.recentBytes += max(size, active.length-start)
 	l.indexing.Lock()
 	l.summary = summary
 	l.indexEntries(locations)
@@ -242,29 +257,30 @@ func (l *Log) syncActive() error {
 
 // startSegment makes another segment active and buffers its first sector.
 func (l *Log) startSegment() error {
-	header := segmentHeader{sequence: 1, salt: rand.Uint64()}
+	header, logOffset := segmentHeader{sequence: 1, salt: rand.Uint64()}, int64(0)
 	if len(l.segments) > 0 {
 		if err := errors.Join(l.syncActive(), l.output.Close()); err != nil {
 			return err
 		}
 		header.sequence, header.previousLength = l.getActive().sequence+1, l.getActive().length
+		logOffset = l.getActive().logOffset + header.previousLength
 	}
 	next, err := l.pool.takeSegment(l.chooseSegmentSize())
 	if err != nil {
 		return err
 	}
-	next.segmentHeader, next.length, next.syncedLength = header, segmentHeaderSize, 0
+	next.segmentHeader, next.length, next.syncedLength, next.logOffset = header, segmentHeaderSize, 0, logOffset
 	l.segments = append(l.segments, next)
 	if err := l.output.Open(l.pool.files.FS, next.path, 0, true); err != nil {
 		return err
 	}
-	parts, _ := encodeRecord(next, l.summary, nil, &l.compressor)
+	parts, _ := encodeRecord(next, l.summary, nil, &l.compressor, false)
 	return l.output.Append(slices.Insert(parts, 0, appendSegmentHeader(nil, header))...)
 }
 
 // chooseSegmentSize scales new segments with the log, so that an idle log is small.
 func (l *Log) chooseSegmentSize() int64 {
-	return min(max(int64(l.GetSize(0)/4), l.minSegmentBytes), maxSegmentGrowth*l.minSegmentBytes)
+	return min(max(int64(l.GetFootprint(0)/4), l.minSegmentBytes), maxSegmentGrowth*l.minSegmentBytes)
 }
 
 // indexEntries applies written entries in order. During recovery it meets entries that were

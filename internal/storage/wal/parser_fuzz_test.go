@@ -14,7 +14,7 @@ func FuzzDecodeLogRecords(f *testing.F) {
 		&segment{},
 		logSummary{},
 		[]storage.Entry{{Index: 1, Term: 1, Data: []byte("data")}},
-		new(entryCompressor),
+		new(entryCompressor), false,
 	)
 	f.Add(slices.Concat(parts...))
 	f.Fuzz(func(t *testing.T, records []byte) {

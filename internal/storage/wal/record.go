@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"math"
 
 	"github.com/fallowmere/hopgate/internal/storage"
 	"github.com/fallowmere/hopgate/internal/storage/diskfile"
@@ -15,6 +16,10 @@ const (
 	recordHeaderSize  = 24
 	// maxRecordSize keeps every offset in a segment within 32 bits.
 	maxRecordSize = 1 << 30
+	// paddingIndex marks an entry that fills a page. Earlier releases ignore it, like any entry after a gap.
+	paddingIndex = math.MaxInt64
+	// paddingHeaderSize is the size of that entry's index, term and length.
+	paddingHeaderSize = 12
 )
 
 // segmentHeader starts a segment. It shares the first sector with a record that has no entries, so
@@ -77,13 +82,13 @@ type entryLocation struct {
 }
 
 // encodeRecord returns the parts of a record at the end of target, which alias the entries' data or compressor, and
-// the locations of its entries. It adds the record's size to target.length.
+// the locations of its entries. It adds the record's size to target.length, which is then page-aligned if isPadded.
 func encodeRecord(
-	target *segment, summary logSummary, entries []storage.Entry, compressor *entryCompressor,
+	target *segment, summary logSummary, entries []storage.Entry, compressor *entryCompressor, isPadded bool,
 ) (parts [][]byte, locations []entryLocation) {
 	compressor.frames = compressor.frames[:0]
 	fields := make([]byte, recordHeaderSize, maxRecordOverhead+maxEntryOverhead*len(entries))
-	parts = append(make([][]byte, 0, 2+2*len(entries)), fields)
+	parts = append(make([][]byte, 0, 4+2*len(entries)), fields)
 	var payloadSize int
 	var checksum uint32
 	addPart := func(part []byte) {
@@ -111,6 +116,14 @@ func encodeRecord(
 		}
 		location.setStored(stored, int(target.length)+recordHeaderSize+payloadSize)
 		locations = append(locations, location)
+	}
+	if size := diskfile.GetPaddingSize(target.length+int64(recordHeaderSize+payloadSize), paddingHeaderSize); isPadded && size > 0 {
+		dataSize, term := size-paddingHeaderSize, 0
+		if dataSize < 128 { // The length then takes 1 byte, so the term takes 2.
+			term = 128
+		}
+		addPart(wire.AppendUint(wire.AppendUint(wire.AppendUint(fields[len(fields):], uint64(paddingIndex)), term), dataSize))
+		addPart(diskfile.GetZeros(dataSize))
 	}
 	header := binary.LittleEndian.AppendUint64(parts[0][:0], target.salt)
 	header = binary.LittleEndian.AppendUint32(header, uint32(payloadSize))
@@ -167,7 +180,9 @@ func decodeRecords(data []byte, source *segment) (summary logSummary, locations 
 			*field = reader.Uint()
 		}
 		for reader.Remaining() > 0 {
-			locations = append(locations, readLocation(reader, source, start))
+			if location := readLocation(reader, source, start); location.index != paddingIndex {
+				locations = append(locations, location)
+			}
 		}
 		if err := reader.Finish(); err != nil {
 			return summary, nil, storage.NewCorruptionError("%s: record at offset %d: %v", source.path, offset, err)

@@ -214,7 +214,7 @@ func requireNoError(t *testing.T, err error) {
 // No padding follows a record that ends at a page boundary, so its write does not erase the record after it.
 func TestRecordAfterATornOneNeverReturns(t *testing.T) {
 	fs := vfs.NewCrashableMem()
-	options := Options{FS: fs, Directory: tornDirectory, MinSegmentBytes: 16 << 10}
+	options := Options{FS: fs, Directory: tornDirectory, MinSegmentBytes: 32 << 10}
 	log, err := Create(options, storage.Position{}, storage.HardState{})
 	requireNoError(t, err)
 	appendEntry := func(index, term uint64, size int, sync bool) {
@@ -230,14 +230,15 @@ func TestRecordAfterATornOneNeverReturns(t *testing.T) {
 	}
 	active := log.getActive()
 	start := active.length
-	appendEntry(1, 1, 1000, true)
-	size := diskfile.PageSize - int(active.length+(active.length-start-1000))
+	appendEntry(1, 1, 1000, false)
+	size := diskfile.PageSize - int(active.length-start-1000)
+	requireNoError(t, log.Append(storage.HardState{Term: 1}, nil, true))
 	appendEntry(2, 1, size, false)
-	if active.length != diskfile.PageSize {
-		t.Fatalf("entry 2 ends at offset %d, expected %d", active.length, diskfile.PageSize)
+	if active.length != 3*diskfile.PageSize {
+		t.Fatalf("entry 2 ends at offset %d, expected %d", active.length, 3*diskfile.PageSize)
 	}
 	appendEntry(3, 1, 100, false)
-	_, err = active.file.WriteAt(make([]byte, sectorSize), diskfile.PageSize-sectorSize)
+	_, err = active.file.WriteAt(make([]byte, sectorSize), 3*diskfile.PageSize-sectorSize)
 	requireNoError(t, err)
 	reopenAfterKill()
 	appendEntry(2, 2, size, true)

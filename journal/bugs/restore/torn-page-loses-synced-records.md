@@ -1,0 +1,22 @@
+# A torn write of the log's last page could destroy synced records
+
+**Found by** a model tester (storage), who zeroed the last page of a log and lost up to 17 synced records without an error. All replicas write the same entry at
+the same time, so one power loss can do that to a majority.
+
+**Cause.** Each append wrote the partly filled last page again, and so did each start. The tests tore writes into old and new sectors, which both have the synced bytes.
+
+**Fix.** A synced record ends at a page boundary. The padding is an entry after a gap, which every release with disk format 3 ignores, so the format keeps its version.
+A start continues an unpadded log in a new segment, and rewrites the last record only if a direct read does not find it. The log's retention now counts the padding:
+8 MiB of 30-byte entries would otherwise take 1 GiB.
+
+| Option | Verdict |
+|---|---|
+| A second copy of the last page | Not built: it needs no space, but a second write for each append, and the disk is the limit at the peak |
+| Padding to 512 bytes | A device with 4 KiB sectors still rewrites the whole page |
+| Padding the commits of data files too | Built and removed. It turned the last page of each commit into garbage, and the history's files were then copied. A torn chunk is reported as corruption, and the replicas commit at different times |
+
+**Tests.** `TestWriteThatDestroysItsPagesLosesNoSyncedRecord`, `TestSyncedRecordOfEverySizeEndsAtAPageBoundary`, `TestOpenDoesNotRewriteARecordThatTheDeviceHas`, `TestFootprintCountsThePaddingAlsoAfterARestart`.
+
+**Cost.** No more bytes are written, because each write was whole pages before. COSTLINE
+
+**Left.** A file system without direct reads still gets the rewrite at a start. A first page of a new segment that is torn into garbage, and not into zeros or old sectors, counts as corruption.
