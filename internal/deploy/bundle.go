@@ -13,9 +13,12 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/fallowmere/hopgate/internal/atomicfile"
 	"github.com/fallowmere/hopgate/internal/keys"
 	"github.com/fallowmere/hopgate/internal/netdir"
+	"github.com/fallowmere/hopgate/internal/storage/diskfile"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -121,7 +124,7 @@ func (b *Bundler) WriteClient(name string, output netdir.Directory) error {
 	if err := copyDirectory(b.source.GetClientDirectory(name), staging.GetClientDirectory(name)); err != nil {
 		return err
 	}
-	return os.Rename(string(staging), string(output))
+	return publishBundle(vfs.Default, staging, output)
 }
 
 // WriteHosts writes a bundle with the keys and systemd units of each host's processes into that host's entry of
@@ -165,8 +168,19 @@ func (b *Bundler) WriteHosts(outputs map[string]netdir.Directory, options Bundle
 		if err := b.markBundled(residency, bundle.host, bundle.processes); err != nil {
 			return err
 		}
-		return os.Rename(string(bundle.staging), string(bundle.output))
+		return publishBundle(vfs.Default, bundle.staging, bundle.output)
 	})
+}
+
+// publishBundle renames staging to output, so that a power loss leaves the whole bundle, or none before the call returns.
+func publishBundle(fileSystem vfs.FS, staging, output netdir.Directory) error {
+	if err := diskfile.SyncTree(fileSystem, string(staging)); err != nil {
+		return err
+	}
+	if err := fileSystem.Rename(string(staging), string(output)); err != nil {
+		return err
+	}
+	return diskfile.SyncDirectory(fileSystem, filepath.Dir(string(staging)))
 }
 
 // hostBundle is one output of WriteHosts. staging is empty until it exists.
@@ -268,7 +282,7 @@ func (b *Bundler) stageBundle(output, template netdir.Directory) (netdir.Directo
 		return "", ir.Errorf(ir.CodeInvalidArgument, "%s already exists; name a new directory with --output", output)
 	}
 	parent := filepath.Dir(filepath.Clean(string(output)))
-	if err := os.MkdirAll(parent, 0o700); err != nil {
+	if err := atomicfile.CreateDirectory(parent); err != nil {
 		return "", err
 	}
 	path := filepath.Join(parent, ".bundle-"+filepath.Base(string(output)))
@@ -286,7 +300,7 @@ func (b *Bundler) stageBundle(output, template netdir.Directory) (netdir.Directo
 }
 
 // copyPublicFiles copies the manifest and the revisions. Hard links would make an archive of one bundle's files refer
-// to another's. It does not sync them, which would dominate with many hosts: a bundle can be written again.
+// to another's.
 func copyPublicFiles(source, destination netdir.Directory) error {
 	entries, err := os.ReadDir(source.GetRevisionsDirectory())
 	for _, entry := range entries {

@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/internal/actor"
 	"github.com/fallowmere/hopgate/internal/agent"
@@ -101,6 +103,9 @@ func Run(ctx context.Context, config Config) error {
 	n := &node{Config: config, signals: make(chan os.Signal, 8), probes: &probes{}}
 	signal.Notify(n.signals, syscall.SIGUSR1, syscall.SIGUSR2)
 	defer signal.Stop(n.signals)
+	if err := syncBundle(vfs.Default, n.Directory, n.Name); err != nil {
+		return err
+	}
 	if n.DataDirectory != "" {
 		if err := n.DataDirectory.LinkBundle(n.Directory, n.Name); err != nil {
 			return err
