@@ -18,6 +18,8 @@ So `wal.Open` accepts a log without its oldest segments, and the existing compar
 | A reserve file that a start deletes | It costs every idle replica space, and does not help a disk that 54749450 has filled |
 | A compaction record before the deletion | It needs a free page |
 
+The tester's case now passes, and a replica whose volume 54749450 had filled started again without help.
+
 **Tests.** `TestStreamThatWouldFillTheDiskIsRevoked`, `TestDiskThatIsFullOfObsoleteDataOpens`, `TestRevokedBackupTriesNoOtherReplica`.
 
 **Cost.** A backup that is too slow for the free space fails. The log that members keep for a follower's catch-up has its own bound of 1 GiB, which ignores the free space.

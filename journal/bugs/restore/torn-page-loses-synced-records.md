@@ -17,6 +17,7 @@ A start continues an unpadded log in a new segment, and rewrites the last record
 
 **Tests.** `TestWriteThatDestroysItsPagesLosesNoSyncedRecord`, `TestSyncedRecordOfEverySizeEndsAtAPageBoundary`, `TestOpenDoesNotRewriteARecordThatTheDeviceHas`, `TestFootprintCountsThePaddingAlsoAfterARestart`.
 
-**Cost.** No more bytes are written, because each write was whole pages before. COSTLINE
+**Cost.** No more bytes are written, because each write was whole pages before. A lightly loaded log takes more space: after 150 s at 85 messages/s it had 17 and 19 MiB, against 4 and 3 MiB. The latency of an append was not measured.
+54749450 opened those logs with all 12,988 messages.
 
 **Left.** A file system without direct reads still gets the rewrite at a start. A first page of a new segment that is torn into garbage, and not into zeros or old sectors, counts as corruption.
