@@ -455,7 +455,10 @@ func (r *restoreRun) finishRestore(ctx context.Context) error {
 			return err
 		}
 	}
-	err := deploy.FinishRestores(ctx, r.directory, r.Rollout.RestoredLedgers)
+	err := rollout.FinishRestores(ctx, r.Rollout, r.SkipWitnesses)
+	if err == nil { // It may have signed another incarnation.
+		r.current, err = r.directory.LoadRegistry()
+	}
 	if ir.GetCode(err) == ir.CodeRolledBack { // The permit is spent, so the next call must sign another restore.
 		return errors.Join(fmt.Errorf("%w\nWith --from, repeat this command after that `hopgate down`", err), r.saveProgress(phaseFailed))
 	}

@@ -3,6 +3,7 @@ package deploy
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -17,6 +18,10 @@ import (
 )
 
 const restorePollInterval = 100 * time.Millisecond
+
+// ErrUnreliablePermit means that netdir.CanStartWithoutPermit holds for a valid permit, and that a majority of its
+// ledger's replicas runs. Only another restore, which is bound to those processes, can release them.
+var ErrUnreliablePermit = errors.New("replicas of 635ed7f may have started that incarnation without its permit")
 
 // FinishRestores consumes the restore permits that directory has for the ledgers called names, and lets their leaders
 // start the new incarnations, also from copied disks. It waits for those leaders until ctx ends.
@@ -113,6 +118,9 @@ func (g *restoreGroup) finishRestore(ctx context.Context) error {
 		}
 		if leader == nil || leader.Incarnation < incarnation && !leader.AwaitsPermit || wasValid && !g.isMajority(len(running)) {
 			continue
+		}
+		if wasValid && g.hasValidPermit() && netdir.CanStartWithoutPermit(g.current, g.record.ID, incarnation) {
+			return fmt.Errorf("restore %d of %s has the earlier rules: %w", incarnation, name, ErrUnreliablePermit)
 		}
 		if err := g.spendPermit(running); err != nil {
 			return err

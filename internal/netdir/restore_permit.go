@@ -9,6 +9,7 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/atomicfile"
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 // FinishRestorePath is the path on a replica's API address at which OperatorTool posts the incarnation of a spent
@@ -18,6 +19,26 @@ const FinishRestorePath = "/finish-restore"
 // A restore permit lets a ledger start one incarnation from copied disks, once. The restore's revision cannot, because
 // it is the same when the copies are put back a second time. Only the directory of the restore has the permit. Original
 // disks start that incarnation only after the permit is spent, so a valid one shows that the incarnation never served.
+
+// permitRulesVersion is the first rules version whose binaries all require a permit.
+const permitRulesVersion = 4
+
+// CanStartWithoutPermit reports whether replicas of 635ed7f can apply the restore that starts incarnation of the ledger
+// with id. They spend no permit, so a valid one does not show that this incarnation never served.
+func CanStartWithoutPermit(current *registry.Registry, id ir.LedgerID, incarnation ir.Incarnation) bool {
+	for _, signed := range current.Revisions() {
+		revision, err := registry.DecodeRevision(signed)
+		if err != nil {
+			return true
+		}
+		for _, record := range revision.Records.Ledgers {
+			if record.ID == id && (record.Incarnation >= incarnation || record.RulesVersion >= permitRulesVersion) {
+				return record.RulesVersion < permitRulesVersion
+			}
+		}
+	}
+	return current.GetLedger(id).RulesVersion < permitRulesVersion
+}
 
 func (d Directory) getRestorePermit(ledger string, incarnation ir.Incarnation) permit {
 	return permit(d.join("run", fmt.Sprintf("%s.restore-permit.%d", ledger, incarnation)))

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -30,8 +31,11 @@ func (n *node) newRestorePermits(ledgerName string) *restorePermits {
 // member runs from it, and it is no copy from before that record.
 func (p *restorePermits) HasRestore(incarnation ir.Incarnation) bool {
 	valid, _ := p.node.Directory.FindRestorePermits(p.ledgerName)
-	return incarnation <= valid ||
-		p.node.Directory.HasRestore(p.ledgerName, max(incarnation, p.spentAtStart+1)) && p.areAllMembersResident()
+	if incarnation <= valid {
+		current := p.node.newest.Load()
+		return !netdir.CanStartWithoutPermit(current, current.GetLedgerByName(p.ledgerName).ID, valid)
+	}
+	return p.node.Directory.HasRestore(p.ledgerName, max(incarnation, p.spentAtStart+1)) && p.areAllMembersResident()
 }
 
 func (p *restorePermits) areAllMembersResident() bool {

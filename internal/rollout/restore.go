@@ -4,9 +4,12 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
+	"github.com/fallowmere/hopgate/internal/deploy"
 	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -42,6 +45,47 @@ func (o *Operator) RestoreLedgers(ctx context.Context) ([]registry.Ledger, error
 	return changes.Ledgers, o.install(ctx)
 }
 
+// FinishRestores is deploy.FinishRestores for config.RestoredLedgers. It restores those with an unreliable permit again
+// while their replicas run, so that no process can have started the new incarnation. skipWitnesses runs meanwhile.
+func FinishRestores(ctx context.Context, config Config, skipWitnesses func(context.Context)) error {
+	err := deploy.FinishRestores(ctx, config.Directory, config.RestoredLedgers)
+	if !errors.Is(err, deploy.ErrUnreliablePermit) {
+		return err
+	}
+	config.Logf("Skipping an incarnation, because %v.", err)
+	skipCtx, cancel := context.WithCancel(ctx)
+	var skipper sync.WaitGroup
+	skipper.Go(func() { skipWitnesses(skipCtx) })
+	defer skipper.Wait()
+	defer cancel()
+	if err := repeatUnreliableRestores(ctx, config); err != nil {
+		return fmt.Errorf("%w\nRepeat the command. If no other ledger runs, first run `hopgate down` and `hopgate ledger restore`", err)
+	}
+	return deploy.FinishRestores(ctx, config.Directory, config.RestoredLedgers)
+}
+
+func repeatUnreliableRestores(ctx context.Context, config Config) error {
+	current, err := config.Directory.LoadRegistry()
+	if err != nil {
+		return err
+	}
+	config.RestoredLedgers = slices.DeleteFunc(slices.Clone(config.RestoredLedgers), func(name string) bool {
+		record := current.GetLedgerByName(name)
+		return record == nil || !config.Directory.HasRestorePermit(name, record.Incarnation) ||
+			!netdir.CanStartWithoutPermit(current, record.ID, record.Incarnation)
+	})
+	if len(config.RestoredLedgers) == 0 { // A concurrent command has done it.
+		return nil
+	}
+	operator, err := Open(ctx, config)
+	if err != nil {
+		return err
+	}
+	defer operator.Close()
+	_, err = operator.RestoreLedgers(ctx)
+	return err
+}
+
 // endAppliedPermits ends the restore permit of each ledger that has confirmed every revision. Replicas of 635ed7f leave
 // it valid, and it would release a backup from before that restore.
 func (o *Operator) endAppliedPermits() (err error) {
@@ -72,14 +116,19 @@ func (o *Operator) permitRestoredSequencer(ctx context.Context, restored []regis
 
 // savePermits follows the commit of the revision that has restored, because until then another directory can restore
 // the same incarnation. The permit of a ledger that answers is spent from the start, and that ledger takes the revision
-// from this change. It may run on copies if it has stopped, so the first announcement releases them.
+// from this change. It may run on copies if it has stopped, so the first announcement releases them. Under the earlier
+// rules, the same holds for a ledger that runs and waits, because a valid permit would prove nothing.
 func (o *Operator) savePermits(ctx context.Context, restored []registry.Ledger) error {
 	for _, record := range restored {
 		state := o.states[record.ID]
 		isSpent := state != nil && state.isReachable()
+		var processes netdir.ReplicaProcesses
+		if isSpent || record.RulesVersion < restoreRulesVersion {
+			processes = netdir.MapReplicaProcesses(o.Ledgers.ListReplicaStatuses(ctx, o.current, record.ID))
+			isSpent = isSpent || len(processes) > len(o.current.GetValidators(record.ID).Members)/2
+		}
 		isConsumed := !o.Directory.IsRestorePermitSpent(record.Name, record.Incarnation)
 		if isSpent && isConsumed {
-			processes := netdir.MapReplicaProcesses(o.Ledgers.ListReplicaStatuses(ctx, o.current, record.ID))
 			if err := o.Directory.SaveRestoreProcesses(record.Name, record.Incarnation, processes); err != nil {
 				return err
 			}

@@ -40,7 +40,7 @@ func (o *Operator) ActivateRules(ctx context.Context, version uint32) error {
 }
 
 // ActivateRulesForRestore switches every ledger to restoreRulesVersion, because a restore under earlier rules can run a
-// transaction twice. It only warns unless every replica of the ledgers that are not restored confirms those rules.
+// transaction twice. It only warns if a replica of a ledger that is not restored does not confirm those rules.
 func (o *Operator) ActivateRulesForRestore(ctx context.Context) error {
 	changes := listRulesChanges(o.current, restoreRulesVersion)
 	if len(changes.Ledgers) == 0 {
@@ -49,8 +49,7 @@ func (o *Operator) ActivateRulesForRestore(ctx context.Context) error {
 	description := fmt.Sprint("activate rules version ", restoreRulesVersion)
 	var err error
 	switch {
-	case o.isOffline:
-		err = errors.New("no replica runs")
+	case o.isOffline: // Every replica is started anyway. No later command could replace an unreliable permit.
 	case o.move != nil: // beginMove has checked the binaries. The restore follows, so its sequencer must answer.
 		o.move.Ledger = o.move.Term.GetCoordinator()
 		description += ", and move the sequencer to " + o.current.GetLedgerName(o.move.Ledger)

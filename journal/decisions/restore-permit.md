@@ -111,3 +111,23 @@ The price: a restart of most replicas between the spending and the revision's co
 
 A replica of 635ed7f reports no token, so its process ID identifies it. `registry resume` at first still repeated the announcement to a sequencer whose restore no ledger had committed, on the guess that a replay
 falls under the README's limit. A [later review](../reviews/restores-and-topology-apply.md) reused an ID that way, so it now has the same binding.
+
+## A permit under the earlier rules proves nothing
+
+Replicas of 635ed7f apply a restore without spending its permit. If no command saw that, the permit released a later rollback to the same backup, and IDs were reused.
+A [review](../reviews/permits-and-changed-tests.md) showed that no file or witness separates that run from a first start, and left it open. Both runs can be served, though: by an incarnation that neither can have started.
+
+Only a revision with rules version 3 or lower can reach 635ed7f. For such a restore, no replica and no command uses the valid permit.
+
+| Restore under the earlier rules | Now |
+|---|---|
+| Of every ledger | It activates rules version 4 first, so 635ed7f refuses to start. It used to warn |
+| Of a ledger whose replicas run | The permit is spent from the start and bound to those processes, whether or not the ledger answers |
+| Of a stopped ledger | `finish-restore` and `restore --from` sign another restore once a majority runs, which is the second row |
+
+So that incarnation starts only on processes that ran when its number was allocated. The rule reads the revisions, and so also covers the permits that 54749450 has left.
+
+**Tokens for every restore** were the alternative: each process draws one, the revision lists them, and the permits go. That needs the replicas before the signature, a new field that 635ed7f and 54749450 refuse,
+and a way to reach them without a sequencer. The fix above needs no further state of a permit, so tokens were not built.
+
+**Cost.** Such a restore skips an incarnation, needs the sequencer once more, and needs `finish-restore` on one machine too.

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/testnet"
 )
 
@@ -18,8 +17,6 @@ type unobservedRestore struct {
 	// operator is the directory of the restore, from which no replica runs.
 	operator        *testnet.Network
 	backupDirectory string
-	// firstID is the ID of the first message of the restore's incarnation.
-	firstID string
 }
 
 func startUnobservedRestore(t *testing.T) *unobservedRestore {
@@ -39,7 +36,7 @@ func startUnobservedRestore(t *testing.T) *unobservedRestore {
 	r.MustRun("up", "b")
 	testnet.WaitUntil(t, "b has applied the restore", func() bool { return r.Run("registry", "status").ExitCode == 0 })
 	r.Executable = current
-	r.firstID = r.MustRun("send", "--from", "b", "--to", "a", "--payload", "first")
+	requireNextID(t, network, "b/a/inbox/10000000000001")
 	r.MustRun("restart", "--rolling", "a", "b")
 	return r
 }
@@ -75,8 +72,77 @@ func TestActivationOfRulesEndsThePermitOfAnUnobservedRestore(t *testing.T) {
 	}
 }
 
-func TestKnownIssuePermitOfAnUnobservedRestoreReusesIDs(t *testing.T) {
+func TestPermitOfAnUnobservedRestoreReusesNoID(t *testing.T) {
 	r := startUnobservedRestore(t)
-	isReused := r.finishRestoreOfBackup().ExitCode == 0 && r.MustRun("send", "--from", "b", "--to", "a", "--payload", "second") == r.firstID
-	knownissue.Expect(t, isReused, "two messages have the ID "+strings.TrimSpace(r.firstID))
+	if result := r.finishRestoreOfBackup(); result.ExitCode != 0 {
+		t.Fatalf("finish-restore gives %+v, expected success", result)
+	}
+	requireNextID(t, r.Network, "b/a/inbox/20000000000001")
+}
+
+func requireNextID(t *testing.T, network *testnet.Network, expected string) {
+	t.Helper()
+	if id := strings.TrimSpace(network.MustRun("send", "--from", "b", "--to", "a", "--payload", "next")); id != expected {
+		t.Fatalf("the next message is %s, expected %s", id, expected)
+	}
+}
+
+// The replicas run from the directory of the permit, and a still runs 635ed7f.
+func TestUpgradedReplicasUseNoPermitOfTheEarlierRules(t *testing.T) {
+	previous := getReleaseBinary(t, "635ed7f")
+	t.Parallel()
+	network, current := startEarlierPair(t, previous)
+	network.MustRun(append([]string{"down"}, network.LoadRegistry().GetLedgerByName("b").Relayers...)...)
+	network.MustRun("down", "b")
+	backup, data := t.TempDir(), network.Directory.GetDataDirectory("")
+	members := network.LoadRegistry().GetValidators(network.LoadRegistry().GetLedgerByName("b").ID).Members
+	for _, name := range members {
+		network.RequireNoError(os.CopyFS(filepath.Join(backup, name), os.DirFS(filepath.Join(data, name))))
+	}
+	network.Executable = current
+	network.MustRun("ledger", "restore", "b")
+	network.Executable = previous
+	network.MustRun("up", "b")
+	testnet.WaitUntil(t, "b has applied the restore", func() bool { return network.Run("registry", "status").ExitCode == 0 })
+	requireNextID(t, network, "b/a/inbox/10000000000001")
+	network.MustRun("down", "b")
+	for _, name := range members {
+		network.RequireNoError(os.RemoveAll(filepath.Join(data, name)))
+	}
+	network.RequireNoError(os.CopyFS(data, os.DirFS(backup)))
+	network.Executable = current
+	network.Run("up", "b", "--await-restore", "--timeout", "1s") // b does not become ready.
+	network.MustRun("ledger", "finish-restore", "b")
+	requireNextID(t, network, "b/a/inbox/20000000000001")
+}
+
+func TestRestoreFromAFileWorksBesideALedgerOfTheEarlierRelease(t *testing.T) {
+	previous := getReleaseBinary(t, "635ed7f")
+	t.Parallel()
+	network, current := startEarlierPair(t, previous)
+	network.Executable = current
+	network.MustRun("restart", "--rolling", "b")
+	path := filepath.Join(t.TempDir(), "b.backup")
+	network.MustRun("backup", "--ledger", "b", "--output", path)
+	network.MustRun("down", "b")
+	network.MustRun("ledger", "restore", "b", "--from", path, "--discard-disks")
+	requireNextID(t, network, "b/a/inbox/20000000000001")
+}
+
+// No ledger could sign a replacement for the permit, so the restore must exclude 635ed7f.
+func TestEarlierReleaseCannotStartARestoreOfEveryLedger(t *testing.T) {
+	previous := getReleaseBinary(t, "635ed7f")
+	t.Parallel()
+	network, current := startEarlierPair(t, previous)
+	network.MustRun("down")
+	network.Executable = current
+	network.MustRun("ledger", "restore", "a", "b")
+	network.Executable = previous
+	if result := network.Run("up", "--timeout", "10s"); result.ExitCode == 0 {
+		t.Fatalf("up of 635ed7f gives %+v, expected a failure", result)
+	}
+	network.Executable = current
+	network.MustRun("down")
+	network.MustRun("up")
+	requireNextID(t, network, "b/a/inbox/10000000000001")
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/deploy"
 	"github.com/fallowmere/hopgate/internal/rollout"
 	"github.com/fallowmere/hopgate/internal/timeutil"
+	"github.com/fallowmere/hopgate/protocol/standard"
 )
 
 const (
@@ -67,7 +68,10 @@ func newFinishRestoreCommand(c *command.Context) *cobra.Command {
 		}
 		ctx, cancel := context.WithTimeout(running.Context(), *timeout)
 		defer cancel()
-		if err := deploy.FinishRestores(ctx, c.Directory, names); err != nil {
+		config := rollout.Config{
+			Directory: c.Directory, Protocols: standard.NewSet(), RestoredLedgers: names, Timeout: defaultTimeout, Logf: c.Logf,
+		}
+		if err := rollout.FinishRestores(ctx, config, func(ctx context.Context) { skipRestoredWitnesses(ctx, c, names) }); err != nil {
 			return err
 		}
 		return c.Print(map[string]any{"ledgers": names}, "No longer waiting for a restore: %s.", strings.Join(names, ", "))

@@ -368,3 +368,38 @@ func TestRestoreReleasesTheRunningCopiesOfAStoppedLedger(t *testing.T) {
 	f.runCommand("ledger restore a")
 	f.requireNextID("a/b/inbox/20000000000001")
 }
+
+// Each case leaves the directory as after a kill. finish-restore must ask for another restore, which must succeed.
+func TestRestoreCanBeRepeatedAfterAKill(t *testing.T) {
+	t.Parallel()
+	getPermitPath := func(f *fixture) string { return filepath.Join(f.getRunDirectory(), "a.restore-permit.1") }
+	for name, interrupt := range map[string]func(f *fixture){
+		"before the revision is saved": func(f *fixture) {
+			f.undoRevisionSave()
+			f.removeFiles(getPermitPath(f))
+		},
+		"before the permit":          func(f *fixture) { f.removeFiles(getPermitPath(f)) },
+		"while the permit is edited": func(f *fixture) { f.RequireNoError(os.Truncate(getPermitPath(f), 0)) },
+		"after the permit is consumed": func(f *fixture) {
+			_, err := f.Directory.ConsumeRestorePermit("a", 1)
+			f.RequireNoError(err)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startFixture(t)
+			f.requireExecution()
+			f.stopRelayers()
+			f.backUpDisks()
+			f.rollBackDisks()
+			f.runCommand("ledger restore a")
+			interrupt(f)
+			f.startWaitingLedger("a")
+			f.requireFailure("`hopgate ledger restore a`", "ledger finish-restore a")
+			f.runCommand("down a")
+			f.runCommand("ledger restore a")
+			f.runCommand("up a")
+			f.requireNextID("a/b/inbox/20000000000001")
+		})
+	}
+}
