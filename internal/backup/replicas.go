@@ -64,7 +64,9 @@ func (r *restoreRun) hasOtherFile(target *Target, status *netdir.ReplicaStatus) 
 func (r *restoreRun) readHeights(ctx context.Context) {
 	for _, target := range r.targets {
 		incarnation := r.current.GetLedger(target.Backup.LedgerID).Incarnation
-		for _, status := range r.listStatuses(ctx, target) {
+		statuses := r.listStatuses(ctx, target)
+		target.DroppedBlocks = deploy.DescribeDroppedBlocks(r.current, statuses)
+		for _, status := range statuses {
 			if status.Incarnation == incarnation {
 				target.Height = max(target.Height, status.RestoredHeight)
 			}

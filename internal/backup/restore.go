@@ -54,6 +54,8 @@ type Target struct {
 	Remote []string `json:"remote"`
 	// Height is the last block that the ledger has kept. It is 0 until the ledger serves, or if no replica reports it.
 	Height uint64 `json:"height,omitempty"`
+	// DroppedBlocks is the result of deploy.DescribeDroppedBlocks, once the ledger serves.
+	DroppedBlocks []string `json:"dropped_blocks,omitempty"`
 
 	local []string
 }

@@ -101,3 +101,10 @@ func (r *Replica) checkUnprovenBlocks(incarnation ir.Incarnation) *ir.Error {
 func (r *Replica) FinishRestore(incarnation ir.Incarnation, isConsumed bool) {
 	r.env.RunEvent(func() { r.permits.FinishRestore(incarnation, isConsumed && r.proposer.isActive) })
 }
+
+// FindLastHeight returns the height of the last applied block of term or an earlier one. That is known once a current
+// replica has applied a block of a later term, unless it has no record of so early a term.
+func (r *Replica) FindLastHeight(term uint64) (height uint64, isKnown bool) {
+	height = r.termSpans.FindLastHeightBefore(term + 1)
+	return height, r.isServing() && height < r.applied.Height && (height > 0 || !r.termSpans.IsFull())
+}

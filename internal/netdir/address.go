@@ -46,6 +46,8 @@ type ReplicaStatus struct {
 	Incarnation ir.Incarnation `json:"incarnation,omitempty"`
 	// RestoredHeight is the last block from before that restore, or 0 if it is unknown.
 	RestoredHeight uint64 `json:"restored_height,omitempty"`
+	// DroppedBlocks has the blocks that a restore has dropped from this replica's log, and that the ledger lacks.
+	DroppedBlocks []DroppedBlocks `json:"dropped_blocks,omitempty"`
 	// RestoreProgress is the result of Directory.LoadRestoreProgress at the replica's start.
 	RestoreProgress string `json:"restore_progress,omitempty"`
 	// HasOriginalDisk is ledger.Replica.HasOriginalDisk.
@@ -58,6 +60,13 @@ type ReplicaStatus struct {
 	ProcessToken uint64 `json:"process_token,omitempty,string"`
 	// FirstStartToken identifies a process that waits on an empty disk. See FirstStartPath.
 	FirstStartToken uint64 `json:"first_start_token,omitempty,string"`
+}
+
+// DroppedBlocks is a range of heights in the file at Path, on the replica's host.
+type DroppedBlocks struct {
+	FirstHeight uint64 `json:"first_height"`
+	LastHeight  uint64 `json:"last_height"`
+	Path        string `json:"path"`
 }
 
 // IsLoopback reports whether address is a loopback IP address with a port.

@@ -31,7 +31,7 @@ func CanStartWithoutPermit(current *registry.Registry, id ir.LedgerID, incarnati
 		if err != nil {
 			return true
 		}
-		for _, record := range revision.Records.Ledgers {
+		for _, record := range revision.Ledgers {
 			if record.ID == id && (record.Incarnation >= incarnation || record.RulesVersion >= permitRulesVersion) {
 				return record.RulesVersion < permitRulesVersion
 			}
@@ -124,7 +124,7 @@ func (s *ReplicaStatus) GetProcessIdentity() string {
 
 // IsEarlierRelease reports whether a replica that has opened its disk runs 635ed7f or earlier. It then knows no permits,
 // and reports neither IsElected nor Incarnation.
-func (s *ReplicaStatus) IsEarlierRelease() bool { return s.ProcessToken == 0 }
+func (s *ReplicaStatus) IsEarlierRelease() bool { return s.RulesVersion < permitRulesVersion }
 
 // MapReplicaProcesses returns the processes that have answered with statuses.
 func MapReplicaProcesses(statuses []ReplicaStatus) ReplicaProcesses {

@@ -119,7 +119,7 @@ func (n *node) newReplica(env actor.Environment, record *registry.Ledger, disk s
 		FinalityDelay: record.FinalityDelay, BlockInterval: record.BlockInterval, TickGroup: schedule.FindGroup(current, record.ID),
 		SavedTime: savedTime, AwaitsClockSync: awaitsClockSync,
 		Disk: disk, Keyring: n.Directory.GetProcessKeyring(n.Name), Verifier: n.signatures, ForceRecovery: n.ForceRecovery,
-		LostReplicas: n.LostReplicas, RestorePermits: n.newRestorePermits(record.Name),
+		LostReplicas: n.LostReplicas, RestorePermits: n.newRestorePermits(record.Name), SaveDroppedBlocks: n.saveDroppedBlocks,
 		GetMemberLoss: n.getMemberLoss, IsDrained: n.isDrained.Load,
 		Open: func(store statemachine.Store) (statemachine.Machine, error) {
 			machine, err := n.openGateway(record.ID, current, store)
@@ -165,7 +165,10 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) api.Server 
 		var witness string
 		var restoredHeight uint64
 		var awaitsClockSync, hasOriginalDisk bool
+		var droppedBlocks []netdir.DroppedBlocks
+		droppedFiles := n.listDroppedBlocksFiles()
 		if err := n.runEvent(request.Context(), func() {
+			droppedBlocks = selectLostBlocks(replica, droppedFiles)
 			status, hasOriginalDisk, restoredHeight = replica.GetStatus(), replica.HasOriginalDisk(), replica.GetRestoredHeight()
 			if blockers := replica.ListBlockers(); len(blockers) > 0 && !blockers[0].AwaitsRestore() {
 				witness = n.newest.Load().GetLedgerName(blockers[0].Ledger)
@@ -183,6 +186,7 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) api.Server 
 			IsDiverged: status.Digests.DisputedHeight > 0, Incarnation: status.Incarnation, IsElected: status.LeaderName == n.Name,
 			FirstStartToken: status.FirstStartToken, AwaitsPermit: status.AwaitsPermit, ProcessToken: processToken,
 			HasOriginalDisk: hasOriginalDisk, IsDrained: n.isDrained.Load(), RestoredHeight: restoredHeight, RestoreProgress: restoreProgress,
+			DroppedBlocks: droppedBlocks,
 		})
 	})
 	return api.NewServer(api.Config{

@@ -567,3 +567,41 @@ func TestOutdatedAnswersOfCopiesDoNotUndoARestore(t *testing.T) {
 		})
 	}
 }
+
+// Old copies start once on every replica. The disk of one then returns, with a later message.
+func TestCopiesThatHaveRunDoNotHideASurvivor(t *testing.T) {
+	for _, remedy := range []string{"restore before the start", "restore after the start", "forced recovery"} {
+		t.Run(remedy, func(t *testing.T) {
+			t.Parallel()
+			n := startPair(t, "committee")
+			n.exchangeMessages()
+			n.powerOff(n.listRelayers())
+			replicas := n.listReplicas(alpha)
+			copies := toFileCopies(n.copyDisks(replicas...))
+			last := n.saveMessage(alpha, "last")
+			n.World.RunFor(time.Second)
+			survivor := n.copyDisks(replicas[3])
+			n.restartFrom(copies)
+			n.requireAwaitedRestore(alpha, time.Minute)
+			n.closeReplicas(replicas)
+			n.Disks[replicas[3]] = survivor[replicas[3]]
+			if n.isForced = remedy == "forced recovery"; remedy == "restore before the start" {
+				n.signRestore(beta)
+				for _, name := range replicas {
+					n.SetRegistry(name, n.current)
+				}
+			}
+			if n.startAll(replicas); n.isForced {
+				n.requireSaved(last)
+				return
+			}
+			if remedy == "restore after the start" {
+				n.requireAwaitedRestore(alpha, time.Minute)
+				n.signRestore(beta)
+			}
+			last.Sequence++
+			n.startAll(n.listRelayers())
+			n.requireRestoreWithout(last)
+		})
+	}
+}

@@ -146,3 +146,19 @@ func TestEarlierReleaseCannotStartARestoreOfEveryLedger(t *testing.T) {
 	network.MustRun("up")
 	requireNextID(t, network, "b/a/inbox/10000000000001")
 }
+
+// A replica of 54749450 reports no process token, like one of 635ed7f, and needs the permit.
+func TestFinishRestoreReleasesReplicasOfTheLastRelease(t *testing.T) {
+	previous := getReleaseBinary(t, "54749450")
+	t.Parallel()
+	network, _ := startEarlierPair(t, previous)
+	network.MustRun("down", "b")
+	operator := testnet.New(t, "")
+	network.RequireNoError(os.MkdirAll(string(operator.Directory), 0o700))
+	copyFiles(t, network, operator, "manifest.json", "operator", "processes", "clients", "revisions")
+	operator.MustRun("ledger", "restore", "b")
+	copyFiles(t, operator, network, "revisions")
+	network.Run("up", "b", "--await-restore", "--timeout", "1s") // b does not become ready.
+	operator.MustRun("ledger", "finish-restore", "b")
+	requireNextID(t, network, "b/a/inbox/10000000000001")
+}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/fallowmere/hopgate/client"
 	"github.com/fallowmere/hopgate/internal/cli/command"
+	"github.com/fallowmere/hopgate/internal/deploy"
 	"github.com/fallowmere/hopgate/internal/timeutil"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -120,6 +121,13 @@ func newLedgerLossesCommand(c *command.Context) *cobra.Command {
 					rows = appendUnopenedStreams(rows, overview.Ledger+"/"+destination.Name, records.Applications, lost)
 				}
 			}
+		}
+		dropped, err := deploy.FindDroppedBlocks(running.Context(), c.Directory, connection.Registry(), id)
+		if err != nil {
+			return err
+		}
+		for _, sentence := range dropped {
+			c.Logf("%s", sentence)
 		}
 		return command.PrintList(c, rows, []string{"STREAM", "FIRST", "LAST", "LOST BLOCKS MAY HAVE"},
 			func(row lossRow) []any { return []any{row.Stream, row.First, row.Last, row.Unknown} })

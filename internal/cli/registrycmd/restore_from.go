@@ -56,7 +56,7 @@ func describeRestore(result *backup.Result, isOperator bool) string {
 		if len(target.Kept) > 0 {
 			lines = append(lines, "Disks that already have the backup's blocks or later ones: "+strings.Join(target.Kept, ", ")+".")
 		}
-		lines = append(lines, describeLoss(target))
+		lines = append(append(lines, describeLoss(target)), target.DroppedBlocks...)
 		if result.IsFinished {
 			lines = append(lines, fmt.Sprintf("%[1]s serves again. `hopgate ledger losses %[1]s` lists the IDs to reconcile. It refuses "+
 				"ordered sends and unknown idempotency keys until `hopgate ledger reconcile %[1]s`.", file.Ledger))

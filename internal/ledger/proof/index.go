@@ -144,10 +144,10 @@ func (p *Proof) SendProvenPosition(peer *group.Member, isCurrent bool) {
 
 // ReceiveProvenPosition handles a group.FrameProvenPosition on a replica that has not joined its group. serviceTerm is 0
 // if the sender's log has no service block after its base.
-func (p *Proof) ReceiveProvenPosition(reader *wire.Reader) (serviceTerm uint64, err error) {
-	position, serviceTerm := raftlog.ReadPosition(reader), reader.Bounded(raftlog.MaxValue)
+func (p *Proof) ReceiveProvenPosition(reader *wire.Reader) (position raftlog.Position, serviceTerm uint64, err error) {
+	position, serviceTerm = raftlog.ReadPosition(reader), reader.Bounded(raftlog.MaxValue)
 	if err = reader.Finish(); err == nil && p.log.Contains(position) {
 		p.RaiseIndex(position.Index)
 	}
-	return serviceTerm, err
+	return position, serviceTerm, err
 }

@@ -79,3 +79,6 @@ func (s TermSpans) FindLastHeightBefore(endTerm uint64) uint64 {
 	}
 	return 0
 }
+
+// IsFull reports whether s may have dropped its oldest spans.
+func (s TermSpans) IsFull() bool { return len(s) == maxTermSpanCount }

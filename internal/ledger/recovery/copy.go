@@ -117,3 +117,30 @@ func (r *Recovery) abandonUnverifiedDisk() {
 		eventloop.CheckError(r.config.Disk.Reset())
 	})
 }
+
+// hidesLaterBlocks reports whether this log lacks a peer's proven service block, and would still win an election against
+// that peer, because it ends with entries of unverified terms.
+func (r *Recovery) hidesLaterBlocks(proven raftlog.Position) bool {
+	last, baseIndex := r.log.GetLast(), r.log.GetBaseIndex()
+	if !raftlog.IsUnverifiedTerm(last.Term) || last.IsBefore(proven) {
+		return false
+	}
+	for index := last.Index; index > baseIndex; {
+		index--
+		if term := r.log.GetTerm(index); !raftlog.IsUnverifiedTerm(term) {
+			return raftlog.Position{Term: term, Index: index}.IsBefore(proven)
+		}
+	}
+	return proven.Index > baseIndex && raftlog.GetHistory(proven.Term) == raftlog.GetHistory(last.Term)
+}
+
+// abandonForSurvivor restarts the recovery on an empty disk that counts as a copy while the poll has a log of term.
+func (r *Recovery) abandonForSurvivor(term uint64) {
+	r.env.Logger().Warn("setting the data aside, because it continues copies, and another replica's disk has later blocks",
+		"ledger", r.group.Ledger, "last_index", r.log.GetLast().Index)
+	r.restartIncarnation(r.isDiskReset, func() {
+		eventloop.CheckError(r.config.Disk.MarkCopy())
+		r.config.Disk.Abandon()
+		eventloop.CheckError(r.config.Disk.ResetForTerm(term))
+	})
+}

@@ -43,6 +43,8 @@ type Config struct {
 	ForceRecovery bool
 	LostReplicas  []string
 	GetMemberLoss func(name string) MemberLoss
+
+	SaveDroppedBlocks func([]DroppedBlock) error
 }
 
 // Lifecycle starts and ends the sessions of a replica: the state that it derives from its disk.
@@ -135,7 +137,10 @@ func (r *Recovery) ReceiveFrame(peer *group.Member, kind byte, reader *wire.Read
 		}
 	case group.FrameProvenPosition:
 		if isForThisIncarnation && !r.node.IsJoined() {
-			known.serviceTerm, err = r.proof.ReceiveProvenPosition(reader)
+			var proven raftlog.Position
+			if proven, known.serviceTerm, err = r.proof.ReceiveProvenPosition(reader); err == nil && r.hidesLaterBlocks(proven) {
+				r.abandonForSurvivor(proven.Term)
+			}
 		}
 	case group.FrameKnownRestore:
 		known.restoreTerm = reader.Bounded(raftlog.MaxValue)

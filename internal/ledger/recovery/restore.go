@@ -100,6 +100,7 @@ func (r *Recovery) truncateForRestore(restoreTerm, lastIndex uint64) {
 		if isUnverified { // restoreTerm replaces the term that keeps this disk from counting as an original.
 			eventloop.CheckError(r.config.Disk.MarkCopy())
 		}
+		eventloop.CheckError(r.saveDroppedBlocks(lastIndex))
 		eventloop.CheckError(r.config.Disk.Log().Truncate(storage.HardState{Term: restoreTerm, Commit: lastIndex}, lastIndex))
 		eventloop.CheckError(r.config.Disk.ReloadState())
 	})

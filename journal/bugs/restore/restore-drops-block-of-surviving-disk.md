@@ -23,3 +23,12 @@ With writes of 3 s, a leader that waited for its own write handed over, although
 **Tests.** `TestRestoreKeepsEveryBlockThatTheSurvivorHasApplied` failed in 24 of 24 runs without the fix, for a leader and a follower, and for finality delays of 0, 400 and 3,000 ms.
 
 **Cost.** One more fsync on each replica for an entry that no other follows in time: an idle ledger has two per block. It adds to the latency only if the finality delay is shorter than the replication and both writes.
+
+## What no disk proves
+
+A follower that fails between its acknowledgement and the news of the commit has a block that may be confirmed. Its disk equals that of a run in which a later leader replaced the block, and a lost block contradicts it.
+So the restore must drop it. The replica first saves such blocks in its data directory. `ledger losses` and `ledger restore --from` name the file unless another disk has kept them (`TestRestoreSavesAndNamesTheBlockThatItDrops`).
+
+**A witness could separate those runs** if it has the block's checkpoint. That was not built. The comparison needs the block applied, so the truncation would have to move from the poll to a leader, behind a wait for
+the witnesses. A restore would then need witnesses that may be down or restored with it, and one replica of an earlier release would still make the group truncate in its poll. It helps only if that follower has the
+only surviving disk, and it gains the last entry of a replica that had failed already.
