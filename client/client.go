@@ -2,7 +2,8 @@
 // ledger's final state, and fails over among each ledger's replicas.
 //
 // Errors carry an ir.Code (see ir.GetCode). An error of a write means that the write had no
-// effect, unless it matches ErrUnknownFate.
+// effect, unless it matches ErrUnknownFate. One that matches ErrEarlierWriteUnknown says that only of this
+// try of its idempotency key.
 package client
 
 import (
@@ -68,7 +69,7 @@ type Client struct {
 	clocks         ledgerClocks
 	// incarnations maps an ir.LedgerID to its latest incarnationSample.
 	incarnations sync.Map
-	// keyTimes has the recent results of GetKeyTime, and generatedKeys those of NewIdempotencyKey.
+	// keyTimes has the recent results of GetKeyTime, and generatedKeys is true for the unused ones of NewIdempotencyKey.
 	keyTimes      generationalCache[keyTime, scope]
 	generatedKeys generationalCache[string, bool]
 

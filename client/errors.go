@@ -18,6 +18,10 @@ var ErrUnknownFate = errors.New("fate unknown: the write may have been saved")
 // have been used before: only the result that the ledger stores for a key excludes that. Repeat it with the same key.
 var ErrEarlierWriteUnknown = errors.New("fate unknown: an earlier write with its idempotency key, if there was one, may have been saved")
 
+func newEarlierWriteError(cause error) error {
+	return fmt.Errorf("%w (%w)", cause, ErrEarlierWriteUnknown)
+}
+
 func newUnknownFateError(cause error) error { return fmt.Errorf("%w: %w", ErrUnknownFate, cause) }
 
 var errClosed = ir.Errorf(ir.CodeUnavailable, "the client or its producer is closed")

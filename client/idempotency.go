@@ -3,9 +3,9 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
+	"github.com/fallowmere/hopgate/client/internal/ordering"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -26,10 +26,11 @@ type keyOrigin struct {
 	// generated is nil for a free-text key. Such a key has a dateScope if GetKeyTime returned its creation time.
 	generated *ir.GeneratedKey
 	dateScope scope
-	// isNew is set if no earlier process has used the key.
+	// isNew is set for the first write with a key that this client has generated.
 	isNew bool
 }
 
+// findKeyOrigin must be called once per write.
 func (c *Client) findKeyOrigin(ledger ir.LedgerID, key string, createdAt time.Time) (keyOrigin, error) {
 	if key == "" || time.Until(createdAt) > maxKeyClockSkew {
 		return keyOrigin{}, ir.Errorf(ir.CodeInvalidArgument,
@@ -37,15 +38,14 @@ func (c *Client) findKeyOrigin(ledger ir.LedgerID, key string, createdAt time.Ti
 	}
 	generated, err := ir.ParseGeneratedKey(key)
 	if generated != nil {
-		return keyOrigin{
-			createdAt: generated.Expiry.Add(-ir.GeneratedKeyLifetime), generated: generated, isNew: c.generatedKeys.getValue(key),
-		}, nil
+		isNew := c.generatedKeys.getValue(key)
+		if isNew {
+			c.generatedKeys.setValue(key, false)
+		}
+		return keyOrigin{createdAt: generated.Expiry.Add(-ir.GeneratedKeyLifetime), generated: generated, isNew: isNew}, nil
 	}
 	dateScope := c.keyTimes.getValue(keyTime{ledger, createdAt})
-	return keyOrigin{
-		createdAt: ir.Time(max(createdAt.UnixMilli(), int64(ir.UnknownKeyTime))), dateScope: dateScope,
-		isNew: dateScope.isSet || !createdAt.Before(c.createdAt),
-	}, err
+	return keyOrigin{createdAt: ir.Time(max(createdAt.UnixMilli(), int64(ir.UnknownKeyTime))), dateScope: dateScope}, err
 }
 
 func (c *Client) executeKeyedWrite(
@@ -77,13 +77,18 @@ func (c *Client) executeKeyedWrite(
 	return result, err
 }
 
-// recordKeyedResult returns the error to report for a try of write that ended with result and err. Only the response
-// that the ledger stores for the key says whether an earlier try was saved.
-func (c *Client) recordKeyedResult(write keyedWrite, origin keyOrigin, result ir.OperationResult, err error) error {
-	isUnknown := c.unknownKeys.getValue(write)
+// recordKeyedResult returns the error to report for a try of write, with value, that ended with result and err. Only the
+// response that the ledger stores for the key says whether an earlier try was saved.
+func (c *Client) recordKeyedResult(
+	write keyedWrite, origin keyOrigin, value ir.Operation, result ir.OperationResult, err error,
+) error {
+	isUnknown, ownCode := c.unknownKeys.getValue(write), ir.GetCode(err)
+	if ordering.IsChannelError(err) {
+		ownCode = ""
+	}
 	switch {
-	case err == nil || result.Err != nil || ir.GetCode(err) == ir.CodeIdempotencyConflict:
-		if isUnknown && ir.GetCode(err) != ir.CodeIdempotencyConflict {
+	case err == nil || result.Err != nil || ownCode == ir.CodeIdempotencyConflict:
+		if isUnknown && ownCode != ir.CodeIdempotencyConflict {
 			c.unknownKeys.setValue(write, false)
 		}
 		return err
@@ -92,12 +97,26 @@ func (c *Client) recordKeyedResult(write keyedWrite, origin keyOrigin, result ir
 		return err
 	case isUnknown:
 		return newUnknownFateError(err)
-	case origin.generated != nil && ir.GetCode(err) == ir.CodeTransactionExpired:
-		return newUnknownFateError(ir.Errorf(ir.CodeTransactionExpired,
+	case origin.generated != nil && ownCode == ir.CodeTransactionExpired:
+		cause := ir.Errorf(ir.CodeTransactionExpired,
 			"the idempotency key expired at %s, and the ledger has no record of an earlier write with it",
-			origin.generated.Expiry.Std().UTC().Format(time.RFC3339)))
+			origin.generated.Expiry.Std().UTC().Format(time.RFC3339))
+		if key, isOrdered := getChannelKey(write.ledger, value); isOrdered { // No recovery can save the message.
+			c.channels.addGaps(map[channelKey]*ir.Error{key: cause}, write.producer)
+		}
+		return newUnknownFateError(cause)
 	case origin.isNew:
 		return err
 	}
-	return fmt.Errorf("%w (%w)", err, ErrEarlierWriteUnknown)
+	return newEarlierWriteError(err)
+}
+
+// reportUnbuiltWrite returns the error to report if err prevented a write with idempotencyKey, which may be empty, from
+// being built. An earlier write may have had a newer registry, but not valid arguments where these are invalid.
+func (c *Client) reportUnbuiltWrite(idempotencyKey string, err error) error {
+	if code := ir.GetCode(err); idempotencyKey == "" || c.generatedKeys.getValue(idempotencyKey) ||
+		code == ir.CodeInvalidArgument || code == ir.CodeTooLarge {
+		return err
+	}
+	return newEarlierWriteError(err)
 }

@@ -43,7 +43,7 @@ func (p *Producer) enqueueKeyedSend(ctx context.Context, send *ir.Send, message 
 		}
 	}
 	if err != nil {
-		return err
+		return c.reportUnbuiltWrite(message.IdempotencyKey, err)
 	}
 	write := c.newKeyedWrite(p.ledger, message.IdempotencyKey)
 	send.Key = origin.buildSendKey(write)
@@ -51,10 +51,10 @@ func (p *Producer) enqueueKeyedSend(ctx context.Context, send *ir.Send, message 
 		if !isStoredRefusal(result.Err) {
 			result.Err = nil
 		}
-		done(getSentID(result, c.recordKeyedResult(write, origin, result, err)))
+		done(getSentID(result, c.recordKeyedResult(write, origin, send, result, err)))
 	})
 	if err != nil {
-		return c.recordKeyedResult(write, origin, ir.OperationResult{}, err)
+		return c.recordKeyedResult(write, origin, send, ir.OperationResult{}, err)
 	}
 	return nil
 }

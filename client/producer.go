@@ -167,7 +167,7 @@ func (c *Client) newProducer(ledger ir.LedgerID, id ir.ProducerID, options Produ
 func (p *Producer) Send(ctx context.Context, message Message, done func(ir.MessageID, error)) error {
 	send, err := p.client.buildSend(ctx, p.ledger, &message)
 	if err != nil {
-		return err
+		return p.client.reportUnbuiltWrite(message.IdempotencyKey, err)
 	}
 	if message.IdempotencyKey != "" {
 		return p.enqueueKeyedSend(ctx, send, &message, done)

@@ -23,11 +23,11 @@ const blockedSendInterval = time.Second
 func (c *Client) Send(ctx context.Context, source string, message Message) (ir.MessageID, error) {
 	ledger, err := c.resolveLedger(ctx, source)
 	if err != nil {
-		return ir.MessageID{}, err
+		return ir.MessageID{}, c.reportUnbuiltWrite(message.IdempotencyKey, err)
 	}
 	send, err := c.buildSend(ctx, ledger, &message)
 	if err != nil {
-		return ir.MessageID{}, err
+		return ir.MessageID{}, c.reportUnbuiltWrite(message.IdempotencyKey, err)
 	}
 	return getSentID(c.executeWithKey(ctx, ledger, send, message.IdempotencyKey, message.KeyCreatedAt))
 }
@@ -52,7 +52,7 @@ type CallResult struct {
 func (c *Client) Call(ctx context.Context, ledgerName string, call Call) (CallResult, error) {
 	ledger, err := c.resolveLedger(ctx, ledgerName)
 	if err != nil {
-		return CallResult{}, err
+		return CallResult{}, c.reportUnbuiltWrite(call.IdempotencyKey, err)
 	}
 	if err := checkText("application", call.Application); err != nil {
 		return CallResult{}, err
@@ -135,7 +135,7 @@ func (c *Client) executeWithKey(
 		if key, isOrdered := getChannelKey(ledger, value); isOrdered && (err == nil || result.Err != nil) {
 			c.channels.updateChannel(key, func(entry *channelEntry) { entry.RecordKeyedAnswer(write.producer) })
 		}
-		return result, c.recordKeyedResult(write, origin, result, err)
+		return result, c.recordKeyedResult(write, origin, value, result, err)
 	}
 	if _, err := c.awaitAdmission(ctx, ledger, value, ir.ProducerID{}); err != nil {
 		return ir.OperationResult{}, err

@@ -1,6 +1,7 @@
 package ir
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -59,6 +60,8 @@ const (
 	CodeUnavailable         Code = "unavailable"
 	CodeOverloaded          Code = "overloaded"
 	CodeInternal            Code = "internal"
+	// CodeContextEnded is the code of a context's error. No ledger or replica reports it.
+	CodeContextEnded Code = "context_ended"
 )
 
 // Error is a coded refusal.
@@ -103,12 +106,18 @@ func AsError(err error, fallback Code) *Error {
 	return &Error{Code: fallback, Detail: err.Error()}
 }
 
-// GetCode returns the code of err: empty for nil, CodeInternal for an error without one.
+// GetCode returns the code of err: empty for nil, and CodeContextEnded or CodeInternal for an error without one.
 func GetCode(err error) Code {
 	if err == nil {
 		return ""
 	}
-	return AsError(err, CodeInternal).Code
+	if coded, ok := errors.AsType[*Error](err); ok {
+		return coded.Code
+	}
+	if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
+		return CodeContextEnded
+	}
+	return CodeInternal
 }
 
 // TruncateText returns text as valid UTF-8 of at most limit bytes.

@@ -2,6 +2,7 @@ package faultyledger
 
 import (
 	"context"
+	"strconv"
 	"time"
 
 	"connectrpc.com/connect"
@@ -49,6 +50,15 @@ func (l *Ledger) ListRevisions(
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return connect.NewResponse(&hopgatev1.ListRevisionsResponse{TimeMs: uint64(l.network.Now), RulesVersion: l.getRulesVersion()}), nil
+}
+
+// Query returns the result of CountSaved for the channel in its request, in decimal.
+func (l *Ledger) Query(_ context.Context, request *connect.Request[hopgatev1.QueryRequest]) (*connect.Response[hopgatev1.QueryResponse], error) {
+	channel, err := strconv.Atoi(string(request.Msg.Request))
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(&hopgatev1.QueryResponse{Response: []byte(strconv.Itoa(l.CountSaved(channel)))}), nil
 }
 
 // Submit advances the ledger until the transaction has its answer, and through the RetryAfter of a refusal.

@@ -17,9 +17,18 @@ package ordering
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/fallowmere/hopgate/ir"
 )
+
+// notSentPrefix starts the detail of each error of this package.
+const notSentPrefix = "not sent, because "
+
+// IsChannelError reports whether err is the error of a channel. Its code is that of an earlier message's failure.
+func IsChannelError(err error) bool {
+	return err != nil && strings.HasPrefix(ir.AsError(err, ir.CodeInternal).Detail, notSentPrefix)
+}
 
 // State is the state of a Channel for one sender.
 type State string
@@ -109,7 +118,7 @@ func (c *Channel) EndAttempt(attempt Attempt, refusal *ir.Error) {
 	if refusal != nil &&
 		!slices.Contains([]ir.Code{ir.CodeRateLimited, ir.CodeTooLarge, ir.CodeTransactionExpired}, refusal.Code) {
 		c.refusal = ir.Errorf(refusal.Code,
-			"not sent, because the resend of an earlier message of its ordered channel was refused: %s", refusal.Detail)
+			notSentPrefix+"the resend of an earlier message of its ordered channel was refused: %s", refusal.Detail)
 	}
 }
 
@@ -126,7 +135,7 @@ func (c *Channel) IsRolledBack() bool { return c.isRolledBack }
 // It stops the producers with untransmitted messages, which would otherwise precede the repair after a Resume.
 func (c *Channel) AddGap(cause *ir.Error, key ir.ProducerID) {
 	c.removeGaps(func(g gap) bool { return g.key == key && g.err.Code == cause.Code })
-	err := ir.Errorf(cause.Code, "not sent, because its ordered channel may lack an earlier message of unknown fate (%s); "+
+	err := ir.Errorf(cause.Code, notSentPrefix+"its ordered channel may lack an earlier message of unknown fate (%s); "+
 		"check that message, and then call Client.ResumeChannel", cause.Detail)
 	c.gaps = append(c.gaps, gap{cause: cause, err: err, key: key})
 	for _, state := range c.producers {

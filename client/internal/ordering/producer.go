@@ -107,7 +107,7 @@ func (m Message) Fail(cause *ir.Error) {
 }
 
 func newStopError(cause *ir.Error) *ir.Error {
-	return ir.Errorf(cause.Code, "not sent, because an earlier message of its ordered channel has failed (%s); "+
+	return ir.Errorf(cause.Code, notSentPrefix+"an earlier message of its ordered channel has failed (%s); "+
 		"call Producer.Flush, and then send the failed messages again", cause.Detail)
 }
 

@@ -139,7 +139,7 @@ func (b *batch) sendLine(ctx context.Context, text []byte, line *pendingLine) er
 	}
 	// A line that was queued after the interruption may never be reported, so it is not sent.
 	if err := ctx.Err(); err != nil {
-		return err
+		return explainUnsentLine(&message, err)
 	}
 	channel, isOrdered := newChannelKey(source, &message), message.Ordered
 	if message.IdempotencyKey != "" && b.lacksProducerKeys[source] {
@@ -147,13 +147,13 @@ func (b *batch) sendLine(ctx context.Context, text []byte, line *pendingLine) er
 	}
 	if isOrdered {
 		if err := b.stops.checkChannel(channel); err != nil {
-			return err
+			return explainUnsentLine(&message, err)
 		}
 	}
 	producer := b.producers[source]
 	if producer == nil {
 		if producer, err = b.network.NewProducerWithOptions(source, client.ProducerOptions{StallTimeout: b.stallTimeout}); err != nil {
-			return err
+			return explainUnsentLine(&message, err)
 		}
 		b.producers[source] = producer
 	}
@@ -212,7 +212,8 @@ func (b *batch) reportLines(ctx context.Context, c *command.Context) (lineCount,
 			result.ID, result.Digest = b.network.FormatMessageID(line.id), line.digest
 		} else {
 			errorCount++
-			result.Error, result.Code, result.UnknownFate = fmt.Sprintf("line %d: %v", line.number, line.err), ir.GetCode(line.err), errors.Is(line.err, client.ErrUnknownFate)
+			result.Error, result.Code = fmt.Sprintf("line %d: %v", line.number, line.err), ir.GetCode(line.err)
+			result.UnknownFate = errors.Is(line.err, client.ErrUnknownFate) || errors.Is(line.err, client.ErrEarlierWriteUnknown)
 		}
 		switch {
 		case c.JSON:

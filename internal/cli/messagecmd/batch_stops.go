@@ -65,6 +65,9 @@ func (s *channelStops) recordResult(channel channelKey, number int, err error) e
 	defer s.mutex.Unlock()
 	stop := s.first[channel]
 	if stop.err != nil && stop.lineNumber < number && ir.GetCode(stop.err) == ir.GetCode(err) && !errors.Is(err, client.ErrUnknownFate) {
+		if errors.Is(err, client.ErrEarlierWriteUnknown) {
+			return addEarlierWrite(stop.err)
+		}
 		return stop.err
 	}
 	return err

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { UnknownFateError } from "../src/client/failover.js";
+import { KeyFates } from "../src/client/key-fates.js";
 import { createResubmission, type Submission } from "../src/client/resend.js";
 import { UnknownFates } from "../src/client/unknown-fates.js";
 import { HopgateError } from "../src/verifier/errors.js";
@@ -173,7 +174,9 @@ test("a refusal that is stored under a key fails the next write, unless that rep
 test("a repeat of a key without the ledger's result keeps the gap", async () => {
   const [fates, channels] = [new UnknownFates(TIMEOUT_MS), new Set(["b"])];
   const getResubmission = () => createResubmission([{ channel: "b", encoded: Uint8Array.of() }], createSubmission([refusal]), undefined);
-  const sendOrdered = (key: string, submit: () => Promise<string>) => fates.submitInOrder(channels, key, submit, getResubmission);
+  const keyFates = new KeyFates();
+  const sendOrdered = (key: string, submit: () => Promise<string>) =>
+    keyFates.runWrite("a", key, [], async () => [await fates.submitInOrder(channels, key, submit, getResubmission)]);
   const outage = new HopgateError("unavailable", "connection refused");
   for (const error of [new UnknownFateError(outage), outage]) {
     const failSubmission = () => Promise.reject(error);

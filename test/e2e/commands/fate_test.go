@@ -99,3 +99,20 @@ links: [{between: [A, B], protocol: light_client}]
 	expectText(t, network.MustRun(append(send, strings.Fields(flags)...)...), "A/B/inbox/1\n")
 	expectText(t, network.MustRun(send...), "A/B/inbox/2\n")
 }
+
+func TestFailedRepeatOfAKeyedBatchReportsNoLineAsUnsaved(t *testing.T) {
+	network := testnet.Start(t, testnet.Options{Topology: `
+ledgers: [{name: B, replicas: 4, finality_delay_ms: 20}, {name: A, replicas: 4, finality_delay_ms: 20}]
+links: [{between: [A, B], protocol: light_client}]
+`})
+	const format = `{"source":"A","destination":"B","ordered":true,"payload":"x","idempotency_key":"%d"}` + "\n"
+	lines := fmt.Sprintf(format, 1) + fmt.Sprintf(format, 2) + fmt.Sprintf(format, 3)
+	expectText(t, network.RunWithInput(lines, "send", "--batch", "-").Stdout, "A/B/inbox/1\nA/B/inbox/2\nA/B/inbox/3\n")
+	network.MustRun("down", "A")
+	for _, input := range []string{lines, "a bad line\n" + lines} {
+		output := network.RunWithInput(input, "--json", "send", "--batch", "-", "--request-timeout", "1s").Stdout
+		if strings.Count(output, `"unknown_fate":true`) != 3 || strings.Count(output, "may have been saved") != 3 {
+			t.Errorf("the output is %q, expected an unknown fate for each of the 3 keyed lines", output)
+		}
+	}
+}

@@ -12,9 +12,10 @@ import { callGroup, type ConsumeOptions, type GroupEntry, GroupWorker, type Inbo
 import { checkSourceDigest, type MessageOptions, type MessageQuery, SentDigests } from "./digests.js";
 import { type Credentials, loadCredentials, loadRegistry, selectDefaultClient } from "./directory.js";
 import { Endpoint } from "./endpoint.js";
-import { isRetryable, type PollResult, ReplicaSet, type Timeouts, UnknownFateError } from "./failover.js";
+import { isRetryable, type PollResult, ReplicaSet, type Timeouts } from "./failover.js";
 import { generateKey } from "./generated-key.js";
 import { checkKeys, checkTexts, convertCursor, convertToBytes, copyInput } from "./input.js";
+import { KeyFates } from "./key-fates.js";
 import { LedgerClocks } from "./ledger-time.js";
 import { buildListRequest, convertMessagePage, type MessagePage, type MessageFilter } from "./message-list.js";
 import { ChannelGapError } from "./ordering.js";
@@ -95,6 +96,7 @@ export class Client {
   /** Producers without a transaction in flight, by ledger. Reusing them bounds what a ledger must remember. */
   readonly #idleProducers = new Map<number, Producer[]>();
   readonly #unknownFates = new Map<number, UnknownFates>();
+  readonly #keyFates = new KeyFates();
   /** The batches in progress, each with the name of its source. */
   readonly #pendingBatches = new Map<Promise<unknown>, string>();
   readonly #sentDigests = new SentDigests();
@@ -289,7 +291,9 @@ export class Client {
    */
   async newIdempotencyKey(ledgerName: string): Promise<string> {
     const ledger = await this.#fetchIncarnation(ledgerName);
-    return generateKey(this.#scopes.getIncarnation(ledger), this.#clocks.getLedgerTime(ledger.id));
+    const key = generateKey(this.#scopes.getIncarnation(ledger), this.#clocks.getLedgerTime(ledger.id));
+    this.#keyFates.addGeneratedKey(key);
+    return key;
   }
 
   /** Returns the `keyCreatedAt` for a new free-text idempotency key. With that very object, this client can use the key on a restored ledger. */
@@ -335,7 +339,16 @@ export class Client {
     messages: readonly Message[] = [],
   ): Promise<(CallResult | HopgateError)[]> {
     checkKeys("the options", options, ["idempotencyKey", "keyCreatedAt"]);
-    const { idempotencyKey, keyCreatedAt } = options;
+    const messageKeys = messages.map((message) => (message as Message | null)?.idempotencyKey); // `encode` checks the messages.
+    return this.#keyFates.runWrite(ledgerName, options.idempotencyKey, messageKeys, () => this.#submitWrite(ledgerName, encode, options, messages));
+  }
+
+  async #submitWrite(
+    ledgerName: string,
+    encode: (registry: Registry) => Uint8Array[],
+    { idempotencyKey, keyCreatedAt }: WriteOptions,
+    messages: readonly Message[],
+  ): Promise<(CallResult | HopgateError)[]> {
     checkRule(!keyCreatedAt || idempotencyKey !== undefined, "invalid_argument", "keyCreatedAt needs idempotencyKey");
     const { ledger, operations, channels, operationChannels } = await this.#resolve(ledgerName, (registry) => ({
       ledger: registry.resolveLedger(ledgerName),
@@ -358,7 +371,9 @@ export class Client {
     const unknownFates = this.#unknownFates.get(ledger.id) ?? new UnknownFates(this.timeouts.requestTimeoutMs + ledger.finality_delay_ms);
     this.#unknownFates.set(ledger.id, unknownFates);
     const getRecord = () => this.#registry.resolveLedger(ledgerName);
-    const getSigningTime = ({ sequence }: Producer) => this.#clocks.getSigningTime(ledger.id, sequence, this.#scopes.acceptsScopes(getRecord()));
+    // A key's date must not be ahead, or its transaction could replace the refusal of a repeat that was signed later.
+    const getSigningTime = ({ sequence }: Producer) =>
+      this.#clocks.getSigningTime(ledger.id, hasMessageKeys ? 1n : sequence, this.#scopes.acceptsScopes(getRecord()));
     const generated = firstProducer.key?.generated;
     let signedAtMs = 0;
     const createSubmission = (producer: Producer, encoded: Uint8Array[]) => {
@@ -398,9 +413,8 @@ export class Client {
         const nowMs = getSigningTime(firstProducer);
         if (generated && error.code === "transaction_expired" && nowMs >= generated.expiryMs) {
           const expiry = new Date(generated.expiryMs).toISOString();
-          throw new UnknownFateError(
-            new HopgateError(error.code, `the idempotency key expired at ${expiry}, and the ledger has no record of an earlier write with it`),
-          );
+          const detail = `the idempotency key expired at ${expiry}, and the ledger has no record of an earlier write with it`;
+          throw unknownFates.abandonMessages(channels, idempotencyKey, new HopgateError(error.code, detail));
         }
         // During a suspension, the ledger may have pruned a free-text key that this write repeats.
         const isFreeText = idempotencyKey !== undefined && !generated;
@@ -423,7 +437,12 @@ export class Client {
     for (const { sent = [], digests = [] } of results) {
       for (const [index, id] of sent.entries()) this.#sentDigests.addMessage(id, digests[index]);
     }
-    return results.map(convertOperationResult);
+    return results.map(convertOperationResult).map((result, index) => {
+      const message = messages[index];
+      // The ledger no longer has the record of an earlier write with an expired key.
+      const hasExpiredKey = message?.idempotencyKey !== undefined && result instanceof HopgateError && result.code === "transaction_expired";
+      return hasExpiredKey ? unknownFates.abandonMessages(listOrderedChannels([message]), undefined, result) : result;
+    });
   }
 
   /** Saves a message on the ledger `source`, and returns its ID once that is final. Concurrent sends are saved in any order. */
@@ -438,12 +457,7 @@ export class Client {
     const pending = this.#execute(source, (registry) => copies.map((message) => this.#encodeMessage(registry, source, message)), options, copies);
     this.#pendingBatches.set(pending, source);
     const results = await pending.finally(() => this.#pendingBatches.delete(pending));
-    return results.map((result, index) => {
-      if (!(result instanceof HopgateError)) return getOnlyResult(result.sent);
-      // The ledger no longer has the record of an earlier write with an expired key.
-      const hasExpiredKey = copies[index]?.idempotencyKey !== undefined && result.code === "transaction_expired";
-      return hasExpiredKey ? new UnknownFateError(result) : result;
-    });
+    return results.map((result) => (result instanceof HopgateError ? result : getOnlyResult(result.sent)));
   }
 
   /** Makes an ordered channel of `source` accept messages again after a gap. Check the message of unknown fate first, and send it next if it is missing. */

@@ -7,7 +7,6 @@ import type { Message } from "./transaction.js";
 
 /** After these refusals of a resubmission, no transmission of it can be applied any more, and the ledger has no result of one. */
 const FINAL_CODES = ["transaction_expired", "rolled_back", "idempotency_conflict", "pruned"];
-const MAX_KEY_COUNT = 2 ** 16;
 
 interface AbandonedTransaction {
   channels: Set<string>;
@@ -42,7 +41,6 @@ export function listOrderedChannels(messages: readonly Message[]): Set<string> {
 export class UnknownFates {
   /** Their ordered channels are in the state `recovering`. A delayed transmission stays valid, so a later message could overtake it. */
   readonly #transactions = new Set<AbandonedTransaction>();
-  readonly #idempotencyKeys = new Set<string>();
   readonly #gaps = new ChannelGaps();
 
   /** After `timeoutMs`, a write waits for no further resend of a transaction. */
@@ -59,19 +57,21 @@ export class UnknownFates {
       await this.#awaitChannels(channels);
       for (const channel of channels) this.#gaps.admitWrite(channel, idempotencyKey);
       const result = await submit();
-      if (idempotencyKey !== undefined) this.#removeKey(idempotencyKey, channels);
+      // The caller gets the results that the ledger stores for the key.
+      if (idempotencyKey !== undefined) for (const channel of channels) this.#gaps.recordKeyedAnswer(channel, idempotencyKey);
       return result;
     } catch (error) {
-      if (error instanceof UnknownFateError) {
-        if (channels.size > 0)
-          this.#transactions.add({ channels, idempotencyKey, expiresAt: Date.now() + PRODUCER_RETENTION_MS, resubmit: getResubmission() });
-        if (idempotencyKey !== undefined) this.#addKey(idempotencyKey);
-        throw error;
+      if (error instanceof UnknownFateError && channels.size > 0) {
+        this.#transactions.add({ channels, idempotencyKey, expiresAt: Date.now() + PRODUCER_RETENTION_MS, resubmit: getResubmission() });
       }
-      // Only the response that the ledger stores for a key says whether an earlier try was saved.
-      const isRepeat = idempotencyKey !== undefined && this.#idempotencyKeys.has(idempotencyKey);
-      throw isRepeat && error instanceof HopgateError && error.code !== "idempotency_conflict" ? new UnknownFateError(error) : error;
+      throw error;
     }
+  }
+
+  /** Returns the error for messages of `channels` whose fate no recovery can find out because of `cause`, and gives each channel a gap. */
+  abandonMessages(channels: Iterable<string>, idempotencyKey: string | undefined, cause: HopgateError): UnknownFateError {
+    for (const channel of channels) this.#gaps.addGap(channel, cause, idempotencyKey);
+    return new UnknownFateError(cause);
   }
 
   /** Resolves once the ledger has applied or excluded every abandoned transaction. */
@@ -111,17 +111,6 @@ export class UnknownFates {
   #addGaps({ idempotencyKey, isReconciled }: AbandonedTransaction, channels: Iterable<string>, cause: HopgateError): void {
     if (isReconciled && cause.code === "rolled_back") return;
     for (const channel of channels) this.#gaps.addGap(channel, cause, idempotencyKey);
-  }
-
-  #addKey(idempotencyKey: string): void {
-    const [oldest] = this.#idempotencyKeys.add(idempotencyKey);
-    if (oldest !== undefined && this.#idempotencyKeys.size > MAX_KEY_COUNT) this.#idempotencyKeys.delete(oldest);
-  }
-
-  /** Records that the caller gets the results that the ledger stores for `idempotencyKey`. */
-  #removeKey(idempotencyKey: string, channels: Set<string>): void {
-    this.#idempotencyKeys.delete(idempotencyKey);
-    for (const channel of channels) this.#gaps.recordKeyedAnswer(channel, idempotencyKey);
   }
 
   #isBlocking(abandoned: AbandonedTransaction, channels: Set<string>): boolean {
