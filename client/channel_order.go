@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fallowmere/hopgate/ir"
@@ -99,7 +100,7 @@ func (p *Producer) finishOperation(final *operation, result ir.OperationResult, 
 	})
 }
 
-// recordAnswer finishes the operations of answered, except those that a rate limit makes the producer send again.
+// recordAnswer finishes the operations of answered, except those that the producer sends again.
 func (p *Producer) recordAnswer(answered *transaction) {
 	t := &p.throttle
 	for index, final := range answered.operations {
@@ -110,9 +111,13 @@ func (p *Producer) recordAnswer(answered *transaction) {
 			isOrdered && err != nil && (!p.options.ContinueAfterRefusal || result.Err.Code == ir.CodeRateLimited)) {
 			p.window.hasFence = true
 		}
+		isNotRun := result.Err != nil && strings.HasPrefix(result.Err.Detail, ir.NotRunPrefix)
+		p.window.hasPausedFence = p.window.hasPausedFence || ir.GetCode(err) == ir.CodePaused && !isNotRun
+		p.hasSavedOrdered = p.hasSavedOrdered || final.channel != nil && err == nil
 		switch {
 		case !p.options.keepsChannelOrder:
-		case ir.GetCode(err) == ir.CodeRateLimited && !isStoredRefusal(result.Err) && (isOrdered || t.hasLinkShareRefusal):
+		case ir.GetCode(err) == ir.CodeRateLimited && !isStoredRefusal(result.Err) && (isOrdered || t.hasLinkShareRefusal),
+			isNotRun && p.isFencedByOtherChannel(final, result.Err):
 			t.addRefused(key, final, result.Err)
 			continue
 		case isOrdered && err == nil && t.channels[key]:
@@ -123,6 +128,15 @@ func (p *Producer) recordAnswer(answered *transaction) {
 		}
 		p.finishOperation(final, result, err)
 	}
+}
+
+// isFencedByOtherChannel reports whether refusal, with which the ledger has not run refused, stands for a permanent refusal
+// on another channel. Such a fence covers a whole stream if many channels have one, and those are stopped from then on.
+func (p *Producer) isFencedByOtherChannel(refused *operation, refusal *ir.Error) (isOther bool) {
+	if refusal.Code == ir.CodePaused && !p.window.hasPausedFence && !p.options.ContinueAfterRefusal {
+		p.withChannel(refused, func() { isOther = !refused.message.IsFenced() })
+	}
+	return isOther
 }
 
 // takeReportable removes and returns the operations whose callbacks are due.

@@ -98,6 +98,8 @@ type Producer struct {
 	// unreported has the accepted operations whose callbacks are not due yet. It needs keepsChannelOrder.
 	unreported []*operation
 	throttle   throttle
+	// hasSavedOrdered is set once a message with a channel is saved.
+	hasSavedOrdered bool
 	// acceptedCount minus finishedCount operations are queued or in flight.
 	acceptedCount, finishedCount uint64
 	closed                       bool

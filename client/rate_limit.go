@@ -135,16 +135,20 @@ func (p *Producer) requeueRateLimited() {
 	if !isEmpty {
 		return
 	}
-	p.adjustSendRate(true)
 	refused := t.takeRefused()
+	for _, requeued := range refused {
+		p.queueBytes += requeued.size
+	}
+	if p.queue = slices.Concat(refused, p.queue); t.lastRefusal.Code != ir.CodeRateLimited {
+		return // See isFencedByOtherChannel.
+	}
+	p.adjustSendRate(true)
 	if t.destinations == nil {
 		t.destinations = map[ir.LedgerID]bool{}
 	}
 	for _, requeued := range refused {
 		t.destinations[requeued.value.(*ir.Send).Destination] = true
-		p.queueBytes += requeued.size
 	}
-	p.queue = slices.Concat(refused, p.queue)
 	p.window.overload = &replicaError{cause: t.lastRefusal, answered: true}
 	p.window.resumeAt = time.Now().Add(rateLimitedResendDelay)
 }

@@ -55,7 +55,9 @@ func (c *Client) ReconcileRestore(ctx context.Context, ledgerName string, scope 
 		_, err = c.execute(ctx, ledger, reconcile) // The shared producer has replaced its ID from before the restore.
 	}
 	if err == nil && coversOwnChannels {
-		c.recordReconciliation(ledger, c.RefreshRegistry(ctx, ledger).GetLedger(ledger).Incarnation)
+		// The refresh may fail, but the stream of the reconciliation has reported the incarnation.
+		refreshed := c.RefreshRegistry(ctx, ledger).GetLedger(ledger).Incarnation
+		c.recordReconciliation(ledger, max(refreshed, c.getIncarnationSample(ledger).incarnation))
 	}
 	return err
 }

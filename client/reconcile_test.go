@@ -160,3 +160,50 @@ func TestReconciliationReplacesAProducerFromBeforeTheRestore(t *testing.T) {
 		mustSucceed(t, reconcileChannels(t.Context(), sdk))
 	})
 }
+
+// Only the heartbeats report the restore to the first reconciliation.
+func TestRepeatedReconciliationKeepsALaterStopAfterAFailedRefresh(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(*ir.ClientTransaction) fault {
+			return fault{operationRefusal: ir.CodePaused}
+		})
+		ledger.incarnation.Store(1)
+		mustSucceed(t, reconcileChannels(t.Context(), sdk))
+		producer := newProducer(t, sdk, client.ProducerOptions{})
+		expectNoEffect(t, <-startOrderedSend(t, producer, "m1"), ir.CodePaused)
+		sdk.Registry().GetLedgerByName("A").Incarnation = 1
+		mustSucceed(t, reconcileChannels(t.Context(), sdk))
+		expectNoEffect(t, producer.Send(t.Context(), newOrderedMessage("m2", ""), func(ir.MessageID, error) {}), ir.CodePaused)
+	})
+}
+
+// An operator has reconciled the restore, so the ledger refuses only the earlier incarnation.
+func TestProducerThatAnOutageStoppedLearnsOfTheRestore(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		var isDown, isRestored atomic.Bool
+		ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
+			switch {
+			case isDown.Load():
+				return fault{refusal: ir.CodeNotLeader}
+			case isRestored.Load() && transaction.Incarnation == 0:
+				return fault{refusal: ir.CodeRolledBack}
+			}
+			return fault{}
+		})
+		producer := newProducer(t, sdk, client.ProducerOptions{StallTimeout: time.Second})
+		sendAndFlush := func(payload string) error {
+			result := startOrderedSend(t, producer, payload)
+			mustSucceed(t, producer.Flush(t.Context()))
+			return <-result
+		}
+		mustSucceed(t, sendAndFlush("m1"))
+		isDown.Store(true)
+		expectNoEffect(t, sendAndFlush("m2"), ir.CodeUnavailable)
+		ledger.incarnation.Store(1)
+		isRestored.Store(true)
+		isDown.Store(false)
+		expectNoEffect(t, sendAndFlush("m2"), ir.CodeRolledBack)
+		mustSucceed(t, sendAndFlush("m1 again"))
+		expectPayloads(t, ledger, "m1", "m1 again")
+	})
+}

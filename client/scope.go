@@ -76,7 +76,7 @@ func (c *Client) fetchIncarnation(ctx context.Context, ledgerName string) (ir.Le
 
 // selectScope returns the scope of the producer's next transaction. It needs the mutex.
 func (p *Producer) selectScope() scope {
-	if p.window.lastSequence == 0 {
+	if !p.window.hasStarted() {
 		p.window.incarnation = p.ledgerScope.incarnation
 	}
 	switch key := p.options.key; {

@@ -177,3 +177,25 @@ func checkSeededOrder(t *testing.T, seed uint64) {
 	}
 	ledger.Check(s.results)
 }
+
+// The ledger fences the whole stream after 64 refused channels.
+func TestPermanentRefusalsOnManyChannelsFailNoOtherChannel(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		const invalidCount, channelCount = 200, 220
+		ledger, sdk := startFaultyLedger(t, 0)
+		ledger.EndFaults()
+		producer, errs := newProducer(t, sdk, client.ProducerOptions{}), make([]error, channelCount)
+		for channel := range channelCount {
+			message := client.Message{Destination: "B", Channel: strconv.Itoa(channel), Ordered: true}
+			if channel < invalidCount {
+				message.Timeout = time.Millisecond
+			}
+			mustSucceed(t, producer.Send(t.Context(), message, func(_ ir.MessageID, err error) { errs[channel] = err }))
+		}
+		mustSucceed(t, producer.Close(t.Context()))
+		for _, err := range errs[:invalidCount] {
+			expectNoEffect(t, err, ir.CodeDeadlineTooShort)
+		}
+		mustSucceed(t, errors.Join(errs[invalidCount:]...))
+	})
+}

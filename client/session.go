@@ -272,6 +272,18 @@ func (p *Producer) reportResults(finished []*operation) {
 	p.signalChange()
 }
 
+// resetWindow is window.reset after a failure with cause. A producer that has saved ordered messages stays in its
+// incarnation until a restored ledger has refused it, because its sender must learn that they may be lost. It needs the mutex.
+func (p *Producer) resetWindow(cause error) []*transaction {
+	incarnation, startedAt := p.window.incarnation, p.window.startedAt
+	keepsIncarnation := p.hasSavedOrdered && p.window.hasStarted() && ir.GetCode(cause) != ir.CodeRolledBack
+	removed := p.window.reset()
+	if keepsIncarnation {
+		p.window.incarnation, p.window.startedAt, p.window.keepsIncarnation = incarnation, startedAt, true
+	}
+	return removed
+}
+
 // finishRefused fails the oldest transaction if the ledger refused it for good. Its sequence then
 // stays unused, so no later transaction can be applied: their operations go back to the queue.
 func (p *Producer) finishRefused() {
@@ -292,7 +304,7 @@ func (p *Producer) finishRefused() {
 		return
 	}
 	var requeued []*operation
-	for _, later := range p.window.reset()[1:] {
+	for _, later := range p.resetWindow(oldest.refusal)[1:] {
 		requeued = append(requeued, later.operations...)
 		p.queueBytes += later.size
 	}
@@ -309,7 +321,7 @@ func (p *Producer) finishRefused() {
 // abandonAll fails every unanswered operation with cause, between sessions.
 func (p *Producer) abandonAll(cause error) {
 	p.mutex.Lock()
-	finished, transactions := p.throttle.takeRefused(), p.window.reset()
+	finished, transactions := p.throttle.takeRefused(), p.resetWindow(cause)
 	for _, refused := range finished {
 		p.finishOperation(refused, ir.OperationResult{}, cause)
 	}

@@ -84,7 +84,7 @@ func (p *Producer) selectTransmission(s *session) (*transaction, uint64, time.Du
 		if !p.admitOperation(p.queue[0], nil) {
 			return nil, 0, minResendDelay
 		}
-		if p.options.keepsChannelOrder && len(w.transactions) == 0 && w.lastSequence > 0 &&
+		if p.options.keepsChannelOrder && len(w.transactions) == 0 && w.hasStarted() &&
 			p.client.getReconciliation(p.ledger).firstAt.After(w.startedAt) {
 			w.reset() // The restored ledger would refuse the old ID, which would stop the reconciled channels.
 		}

@@ -43,6 +43,10 @@ type window struct {
 	// hasFence is set from a refusal that fences a channel until a transaction enters the empty window. An earlier one
 	// would acknowledge that refusal, and so end a fence that may have refused messages in flight, also of other channels.
 	hasFence bool
+	// hasPausedFence is set if one of those refusals is that of a paused ledger.
+	hasPausedFence bool
+	// keepsIncarnation is set if producer starts in the incarnation of the ID that it has replaced.
+	keepsIncarnation bool
 	// incarnation is the one in which producer started. All its transactions sign it, so its sender learns of a restore.
 	incarnation ir.Incarnation
 	// startedAt is when producer got its first transaction.
@@ -64,6 +68,9 @@ func (w *window) isFull() bool {
 	return len(w.transactions) >= maxWindowTransactions || w.bytes >= maxWindowBytes
 }
 
+// hasStarted reports whether incarnation and startedAt are set.
+func (w *window) hasStarted() bool { return w.lastSequence > 0 || w.keepsIncarnation }
+
 // getAcknowledged returns the Acknowledged of the next transaction.
 func (w *window) getAcknowledged() uint64 { return w.lastSequence - uint64(len(w.transactions)) }
 
@@ -74,10 +81,12 @@ func (w *window) containsTransaction(t *transaction) bool {
 
 // push gives added the next sequence.
 func (w *window) push(added *transaction) {
-	if w.lastSequence == 0 {
+	if !w.hasStarted() {
 		w.startedAt = time.Now()
 	}
-	w.hasFence = w.hasFence && len(w.transactions) > 0
+	if len(w.transactions) == 0 {
+		w.hasFence, w.hasPausedFence = false, false
+	}
 	added.Producer = w.producer
 	added.Sequence = w.lastSequence + 1
 	added.Acknowledged = w.getAcknowledged()

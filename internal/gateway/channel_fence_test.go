@@ -56,9 +56,11 @@ func TestLinkRateLimitIsNotStoredUnderAKey(t *testing.T) {
 	f.reviseLink("hub", "beta", func(link *registry.Link) { link.Removed = true })
 	f.reviseLink("alpha", "hub", func(link *registry.Link) { link.RateLimit = 1 })
 	for _, sendCount := range []int{100, 1, 100} {
-		response := f.submitHeavy(ir.ClientTransaction{
-			Producer: f.alpha.NewProducer(), Sequence: 1, Operations: repeatSend(sendCount, send),
-		})
+		var response ir.Response
+		f.alpha.Include(f.alpha.Sign(ir.ClientTransaction{ // A refusal at admission reaches no block.
+			Sender: heavyClient, Producer: f.alpha.NewProducer(), Sequence: 1, Operations: repeatSend(sendCount, send),
+		}), func(final ir.Response) { response = final })
+		f.alpha.WaitForResponses()
 		expectCode(t, response.Err, "")
 		for _, result := range response.Results[:sendCount] {
 			expectCode(t, result.Err, "")

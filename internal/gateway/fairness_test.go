@@ -147,11 +147,10 @@ func (f *fixture) submitKeyedSends(send *ir.Send, isScoped bool) {
 	}
 }
 
-func TestKnownIssueEarlierSDKExceedsARateLimitedLink(t *testing.T) {
+func TestUnscopedSendsDoNotEvadeTheRateLimitOfALink(t *testing.T) {
 	f, send := newLimitedFixture(t, 10), newSizedSend(gamma, 0)
 	f.submitKeyedSends(send, false)
-	verdict := f.sendWithTimeout(*send, 20*ir.Second)
-	knownissue.Expect(t, verdict == ir.VerdictExpired, "the backlog of an earlier SDK expires another client's message")
+	expectEqual(t, "the other client's verdict", f.sendWithTimeout(*send, f.getPromptTimeout(send)), ir.VerdictExecuted)
 }
 
 func TestKeyedSendsAboveARateLimitDelayOnlyTheirClient(t *testing.T) {

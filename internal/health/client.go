@@ -25,6 +25,9 @@ func (d *diagnosis) diagnoseClients(ledger *registry.Ledger) (findings []Finding
 				problem := newProblem(CauseShareExhausted, "%s has refused writes of %s with %s",
 					ledger.Name, burst.Name, burst.Code)
 				problem.Remedy = "let its messages settle, lower its rate, or raise the limit with `hopgate ledger set`"
+				if burst.Code == ir.CodeBacklogFull {
+					problem.Remedy += "; if its error names idempotency keys, send with another client until they expire"
+				}
 				addFinding(burst.Name, problem)
 			}
 		}

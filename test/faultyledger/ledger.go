@@ -86,7 +86,7 @@ func New(t testing.TB, seed uint64, prepare func(*topology.Network)) *Ledger {
 	drawValue := func(values ...int) int { return values[random.IntN(len(values))] }
 	l := &Ledger{t: t, random: random, delayed: map[int][][]byte{}, connections: map[*connection]bool{}}
 	l.Workload = Workload{
-		Seed: seed, ChannelCount: drawValue(1, 1, 3, 80), HasKeys: random.IntN(3) == 0, InvalidCount: drawValue(0, 0, 3),
+		Seed: seed, ChannelCount: drawValue(1, 1, 3, 80), HasKeys: random.IntN(3) == 0, InvalidCount: drawValue(0, 0, 3, 200),
 	}
 	l.Workload.MessageCount = 400 / l.Workload.ChannelCount
 	l.answerInterval = time.Duration(drawValue(10, 200, 500)) * time.Millisecond
@@ -120,6 +120,13 @@ func (l *Ledger) drawFault(divisor int) fault {
 		return faultNone
 	}
 	return l.faults[l.random.IntN(len(l.faults))]
+}
+
+// EndFaults disables the faults of the seed. Its limits remain.
+func (l *Ledger) EndFaults() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.faults = nil
 }
 
 // Step advances the ledger by gatewaytest.Tick. The streams of SubmitStream need its calls.

@@ -99,7 +99,7 @@ func (c *Controller) admitLoads(transaction *ir.ClientTransaction, now ir.Time) 
 		}
 	}
 	loads := c.listLoads(paths)
-	if refusal := view.limits.Check(client, listRefusableLoads(loads, transaction), paths.getCost(), now); refusal != nil {
+	if refusal := view.limits.Check(client, c.listRefusableLoads(loads, transaction), paths.getCost(), now); refusal != nil {
 		return c.describeRefusal(refusal, transaction)
 	}
 	view.limits.RecordAdmission(paths.getCost(), now)
@@ -112,10 +112,10 @@ func (c *Controller) admitLoads(transaction *ir.ClientTransaction, now ir.Time) 
 	return nil
 }
 
-// listRefusableLoads omits the rate limits for a transaction without a scope. An earlier SDK has signed it, and would fail
-// the write at its request timeout instead of waiting for the link.
-func listRefusableLoads(loads []congestion.Load, transaction *ir.ClientTransaction) []congestion.Load {
-	if transaction.IsScoped {
+// listRefusableLoads omits the rate limits for a transaction without a scope, below rules version 5. An earlier SDK may have
+// signed it, and would fail the write at its request timeout instead of waiting for the link.
+func (c *Controller) listRefusableLoads(loads []congestion.Load, transaction *ir.ClientTransaction) []congestion.Load {
+	if transaction.IsScoped || c.parts.Block.HasRulesV5() {
 		return loads
 	}
 	return slices.DeleteFunc(slices.Clone(loads), func(load congestion.Load) bool { return load.Kind == congestion.KindRateLimit })

@@ -16,21 +16,21 @@ test("a message's own key has an unknown fate until the ledger returns its resul
   const refusals = [new HopgateError("no_path", "refused"), new HopgateError("paused", "not run: fenced"), new HopgateError("rate_limited", "later")];
   const results = await fates.runWrite("a", undefined, ["key 1", "key 2", "key 3"], () => Promise.resolve(refusals));
   assert.deepEqual(
-    results.map(({ name }) => name),
-    ["HopgateError", "UnknownFateError", "EarlierWriteUnknownError"],
+    results.map(({ constructor }) => constructor),
+    [HopgateError, UnknownFateError, EarlierWriteUnknownError],
   );
-  await assert.rejects(failWrite(fates, ["key 1"], outage), { name: "EarlierWriteUnknownError", code: "unavailable" });
+  await assert.rejects(failWrite(fates, ["key 1"], outage), { constructor: EarlierWriteUnknownError, code: "unavailable" });
 });
 
 test("only the first write of a generated key has no earlier one", async () => {
   const fates = new KeyFates();
   fates.addGeneratedKey("key");
-  await assert.rejects(failWrite(fates, ["key"], outage), { name: "HopgateError" });
+  await assert.rejects(failWrite(fates, ["key"], outage), outage);
   await assert.rejects(failWrite(fates, ["key"], outage), EarlierWriteUnknownError);
 });
 
 test("the conflict of another key says nothing about this one", async () => {
   const [fates, conflict] = [new KeyFates(), new HopgateError("idempotency_conflict", "other contents")];
-  await assert.rejects(failWrite(fates, ["key"], conflict), { name: "HopgateError" });
+  await assert.rejects(failWrite(fates, ["key"], conflict), conflict);
   await assert.rejects(failWrite(fates, ["key"], new ChannelGapError(conflict)), EarlierWriteUnknownError);
 });

@@ -10,8 +10,6 @@ const UNSTORED_CODES = ["rolled_back", "transaction_expired", "backlog_full"];
 
 /** A write had no effect, but an earlier one with its idempotency key may have been saved. Repeat it with the same key. */
 export class EarlierWriteUnknownError extends HopgateError {
-  override name = "EarlierWriteUnknownError";
-
   constructor(override readonly cause: HopgateError) {
     super(cause.code, `${cause.detail} (fate unknown: an earlier write with its idempotency key, if there was one, may have been saved)`, cause.hop);
     this.retryAfterMs = cause.retryAfterMs;
