@@ -1,0 +1,24 @@
+# A consumer's cursor was durable before its output
+
+**Found by** model testers (clients). `inbox --group >> FILE` lost 100 of 100 entries in a power loss, after the inbox had released them. On a socket pair, as Node's `spawn` makes, it committed lines that nobody read.
+`outcomes --cursor-file` did both, and also passed lines in a pipe's buffer. Two workers on one pipe garbled 69 of 300 lines, and committed them.
+
+**Cause.** Only `inbox --group` confirmed its output, and only for a pipe.
+
+**Fix.** Both commands write through `cursorOutput`:
+
+| Output | Rule | Other options |
+|---|---|---|
+| File | One sync per page, through the new `ConsumeOptions.Sync` | A sync per entry needs no option, and bounds a worker at the disk's syncs per second. A sync before each commit would put the lease's renewal behind the disk |
+| File with a partial last line | It is ended first. After a power loss or a full disk, the repeated line would otherwise be glued to it, and committed | |
+| Pipe, socket | Wait until it is read. The last line of a page is written only when the others are read, so a reader with a buffer has processed those | One line at a time, as for a group, costs two context switches per outcome |
+| Socket | `SIOCOUTQ` is also 0 after the reader has closed, so the socket's error is checked after it | |
+| Several workers | A POSIX lock around each write. `flock` would not do, because the workers share one open file | |
+
+**What no rule can give.** The line that a reader has just read is committed although it may not be processed (K19): a pipe carries no acknowledgement, and waiting for the next read never ends for the last line.
+The manual names `--peek` with `--commit` for that. A worker that is killed inside a write above the pipe's capacity leaves a fragment before another worker's line; the reader then sees an invalid line.
+
+**Tests.** `TestCursorIsNeverAheadOfItsOutput` (7 of its 8 cases failed without the fix; the eighth is the pipe of a group), `TestWorkersOnOnePipeWriteWholeLines` (3 of 3 failed without the lock) and `TestConsumeCommitsOnlyAfterSync`.
+The first version of the second passed without the lock, because one worker's two leases counted as two workers. The testers' scripts pass in all four variants.
+
+**Cost.** One fsync per page into a file, and two `fcntl` calls per write to a pipe or socket.
