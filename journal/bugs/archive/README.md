@@ -27,3 +27,4 @@ The open ones are in [known issues](../../../docs/known-issues.md). The second c
 | [A restore never ended if a source installed the ledger and its restore in one block](stream-ends-never-recorded.md) | `TestStreamEndsAreRecordedForALedgerThatIsAddedAndRestoredInOneBlock` |
 | [Two restores without an archiver run caused a false gap](unarchived-incarnation-causes-false-gap.md) | `TestUnarchivedIncarnationCausesNoGapAfterAllArchivedRecordsArePruned` |
 | [The upgrade steps left the archiver of ea271bc running](upgrade-leaves-old-archiver.md) |  |
+| [The archiver stalled on a large record, on many revisions and on a certificate](archiver-stalls-in-silence.md) | `TestStreamWhoseBytesArriveIsNotSilent` |

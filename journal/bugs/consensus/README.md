@@ -26,3 +26,4 @@ The open ones are in [known issues](../../../docs/known-issues.md). The second c
 | [Two replicas with stalled state commits handed the leadership to each other](stalled-replicas-exchange-leadership.md) | `TestStalledLeaderDoesNotHandOverToAStalledFollower` |
 | [A stalled read of a snapshot kept a follower recovering](stalled-snapshot-read-keeps-leader.md) | `TestLeaderWithStalledSnapshotReadHandsOver` |
 | [A rollback that no witness saw, and wrong clocks that no witness contradicts](undetectable-faults.md) | `TestKnownIssueVolumeSnapshotsOfEveryLedgerReuseIDs` |
+| [One follower with a slow disk delayed its whole ledger](slow-follower-delays-ledger.md) | `TestRaftLogReadsDoNotWaitForASync` |

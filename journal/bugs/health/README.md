@@ -50,3 +50,4 @@ The open ones are in [known issues](../../../docs/known-issues.md). The second c
 | [`up` did not name a revoked certificate](up-hides-revoked-certificate.md) | `TestUpNamesARevokedCertificate` |
 | [`up` blamed missing replicas for a wait for a witness](up-misreports-witness-wait.md) | `TestUpNamesTheWitnessThatALedgerWaitsFor` |
 | [The remedy for stopped replicas worked on no host](up-remedy-fails-on-every-host.md) | `TestRemedyForStoppedReplicasWorksOnTheirHosts` |
+| [`TestBrowser` failed now and then](browser-test-fails-now-and-then.md) | `TestBrowser` |

@@ -14,3 +14,4 @@ The open ones are in [known issues](../../../docs/known-issues.md). The second c
 | [A send over a rate-limited link failed a client's unrelated writes](link-rate-limit-fails-unrelated-writes.md) | `TestLinkRateLimitFailsNoSingleWrite` |
 | [`go test ./...` failed on 2 cores](overload-test-on-two-cores.md) | `TestClientsAtTheirLimitsDoNotDisturbALedger` |
 | [One client filled a hub's outbox through several neighbours](transit-share-multiplies-with-neighbours.md) | `TestMemberOfManyOwnersLeavesRoomForAnother` |
+| [A small mixed transaction erased its client's debt](mixed-transaction-erases-client-debt.md) | `TestExemptTransactionKeepsItsClientsDebt` |

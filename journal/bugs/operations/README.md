@@ -57,3 +57,7 @@ The open ones are in [known issues](../../../docs/known-issues.md). The second c
 | [`up` on a returning host probed with the replaced replica's certificate](up-probes-with-replaced-certificate.md) | `TestUpOnAReturningHostProbesWithAValidCertificate` |
 | [`up` silently skipped a replaced replica of its own host](up-skips-replaced-replica.md) | `TestUpFailsIfItsHostLacksTheKeysOfAReplacement` |
 | [A restart that waited for a hung member blocked the restart of that member](waiting-restart-blocks-repair.md) | `TestWaitingRestartAllowsTheRestartOfAPausedMember` |
+| [A blocked log output stopped a ledger, and `/readyz` ignored a stalled disk](container-ignores-log-and-disk.md) | `TestBlockedLogOutputDropsAndCountsLines` |
+| [Commands read a field that 635ed7f lacks as false](earlier-release-reads-as-false.md) | `TestHostReplacementDuringAnUpgradeCallsNoIntactDiskLost` |
+| [Three frames had changed under rules version 4](frames-differ-from-54749450.md) | `TestHeartbeatWithoutATickLevelIsThatOfRelease54749450` |
+| [A rolling restart counted a drained host as ready](rolling-restart-ignores-drain.md) | `TestDrainedHostStopsAndIsReplacedWithItsAgents` |

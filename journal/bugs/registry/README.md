@@ -31,3 +31,6 @@ The open ones are in [known issues](../../../docs/known-issues.md). The second c
 | [Two copies of the operator's directory forked the registry](two-sequencers-fork-the-registry.md) |  |
 | [Unsigned revisions stalled a leader](unsigned-revision-stalls-leader.md) | `TestRevisionOfAWriterIsRefusedBeforeItIsParsed` |
 | [A witness that missed a restore let the restored ledger reuse an ID](witness-without-revision-confirms-old-incarnation.md) | `TestLeaderWaitsForTheRestoreThatAFollowerStartedWith` |
+| [Lists and key commands omitted a retired ledger in silence](records-omit-retired-ledgers.md) | `TestListsIncludeARetiredLedgerOrWarn` |
+| [A retired ledger ignored roles and rotations, and one that was cut off never learned of its retirement](retired-ledger-ignores-revisions.md) | `TestRolesAndKeysChangeOnARetiredLedger` |
+| [A retirement locked the collateral of open loans, and a retired ledger still took calls](retirement-strands-application-state.md) | `TestLedgerWithAnOpenLoanIsNotRetired` |

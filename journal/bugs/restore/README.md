@@ -66,3 +66,15 @@ The open ones are in [known issues](../../../docs/known-issues.md). The second c
 | [A resumed replacement set a ledger's last log aside](unchecked-replacement-discards-last-disk.md) | `TestRestoreRemedyNamesDataThatIsSetAside` |
 | [A revocation removed the evidence of an idle ledger's rollback](undetected-after-revocation.md) | `TestRevocationThatEndsAStopLeavesTheRestartedLedgerWaiting` |
 | [After an upgrade, the operator's directory still started an empty network](upgraded-operator-directory-starts-empty-network.md) | `TestOperatorDirectoryOfAnEarlierReleaseStartsNoInitialDisk` |
+| [A replica kept the corrupt data that a backup had found](backup-ignores-corrupt-source.md) | `TestBackupRepairsACorruptSource` |
+| [A backup replaced a symbolic link, and left its target stale](backup-replaces-symbolic-link.md) | `TestBackupReplacesTheTargetOfASymbolicLink` |
+| [A power loss emptied a bundle that was written or started](bundle-lost-at-power-loss.md) | `TestPublishedBundleSurvivesAPowerLoss` |
+| [A restore in a container started a sibling on the wrong volume](container-restore-discards-survivor.md) | `TestVolumeBelongsToOneProcess` |
+| [`finish-restore` spent the permit of replicas of 54749450 without sending it](finish-restore-spends-permit-of-last-release.md) | `TestFinishRestoreReleasesReplicasOfTheLastRelease` |
+| [A restore from a file was refused or hung in three cases](restore-cannot-be-finished-or-repeated.md) | `TestLedgerThatIsBeingRetiredIsRestored` |
+| [A restore dropped a confirmed block of a surviving disk](restore-drops-block-of-surviving-disk.md) | `TestFramesAndSignaturesPerBlock` |
+| [A restore kept disks that were older than its backup](restore-keeps-disks-older-than-backup.md) | `TestRestoreReplacesOlderDisksThatHaveHadAnElection` |
+| [A slow backup filled one disk after another](slow-backup-fills-replica-disks.md) | `TestStreamThatWouldFillTheDiskIsRevoked` |
+| [Copies that had run won the election against a newer surviving disk](started-copies-hide-survivor.md) | `TestCopiesThatHaveRunDoNotHideASurvivor` |
+| [A torn write of the log's last page could destroy synced records](torn-page-loses-synced-records.md) | `TestWriteThatDestroysItsPagesLosesNoSyncedRecord` |
+| [The permit of a restore that 635ed7f had applied reused IDs](unobserved-restore-reuses-ids.md) | `TestPermitOfAnUnobservedRestoreReusesNoID` |

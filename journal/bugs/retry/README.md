@@ -47,3 +47,6 @@ The open ones are in [known issues](../../../docs/known-issues.md). The second c
 | [A standby took over paced links, and honest batches were logged as gaps](standby-takes-paced-backlog.md) | `TestStandbyLeavesAPacedBacklogToThePrimary` |
 | [A standby yielded to a primary that was too slow](standby-yields-to-slow-primary.md) | `TestStandbyTakesOverFromASlowPrimary` |
 | [Groups that waited for a predecessor left the working path](waiting-groups-return-to-dead-hub.md) | `TestBlockedGroupsDoNotReturnToADeadHub` |
+| [A destination deleted a stored message, and its source waited for it](deleted-stored-message-is-forgotten.md) |  |
+| [A predecessor waited for a resend past its successor's deadline](predecessor-ignores-successors-deadline.md) | `TestPredecessorsInheritADeadlineAndOtherChannelsDoNot` |
+| [A released digest failed the successor of an executed message](released-digest-fails-successor.md) | `TestExecutedPredecessorIsConfirmedAfterALaterWatermark` |

@@ -69,3 +69,6 @@ The open ones are in [known issues](../../../docs/known-issues.md). The second c
 | [An unanswered repeat of a key let its ordered channel skip the message](unanswered-key-repeat-clears-gap.md) | `TestRepeatWithoutTheStoredResultKeepsTheGap` |
 | [Two changes of behaviour had no upgrade step](undocumented-changes-for-raw-clients.md) |  |
 | [`--wait` exited 0 for a handler with unsent messages](wait-misses-unsent-messages.md) | `TestWaitFailsIfTheResultThatReportsUnsentMessagesIsUnknown` |
+| [A consumer's cursor was durable before its output](cursor-precedes-output.md) | `TestCursorIsNeverAheadOfItsOutput` |
+| [Numbers, empty lists and protocol names were misread in silence](input-is-misread.md) | `TestValueIsReadAsMeantOrRefused` |
+| [A worker that stopped during its join kept its partitions](stopped-worker-keeps-partitions.md) | `TestWorkerThatStopsDuringItsJoinLeaves` |

@@ -19,3 +19,5 @@ The open ones are in [known issues](../../../docs/known-issues.md). The second c
 | [A revoked epoch's keys stayed valid in another epoch](revoked-epoch-keys-accepted.md) | `TestRevocationEndsTheKeysInEveryEpoch` |
 | [Watchers challenged nothing while the sender was down](sender-outage-disables-watchers.md) | `TestWatchersChallengeWhileTheSenderIsDown` |
 | [Watchers skipped claims after the receiver's restore](watchers-skip-claims.md) | `TestRestoreOfTheReceiverMaturesNoChallengedClaim` |
+| [An agent's certificate could read every inbox, and a zero denominator would have accepted a signature](agent-certificate-reads-state.md) | `TestAgentsCertificateReadsNoApplicationData` |
+| [`verify` accepted a proof that an executed message had failed](failure-proof-of-executed-message.md) | `TestNoProofShowsTheFailureOfAnExecutedMessage` |
