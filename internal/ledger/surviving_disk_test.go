@@ -1,13 +1,16 @@
 package ledger
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/ledger/group"
+	"github.com/fallowmere/hopgate/internal/ledger/recovery"
 	"github.com/fallowmere/hopgate/internal/storage/storagetest"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -176,4 +179,59 @@ func TestForcedRestoreWaitsForAnIntactSurvivor(t *testing.T) {
 		g.start(g.replicas[0])
 		g.checkConvergence()
 	})
+}
+
+// restoreFromUninformedFollower confirms "last" while one follower gets nothing after that block, and restores the group
+// from the follower's disk, and from the leader's if keepsLeader. It returns what the replicas have saved as dropped.
+func restoreFromUninformedFollower(t *testing.T, keepsLeader bool) (g *testGroup, dropped []recovery.DroppedBlock) {
+	g = newTestGroup(t, 1, 5, func(config *Config) {
+		config.SaveDroppedBlocks = func(blocks []recovery.DroppedBlock) error {
+			dropped = append(dropped, blocks...)
+			return nil
+		}
+	})
+	backup := g.backUp()
+	g.checkConvergence()
+	leader := g.findLeader()
+	follower, isCutOff := g.getOthers(leader)[0], false
+	g.world.Filter = func(_, to string, frame []byte) bool {
+		isDelivered := to != follower.name || !isCutOff
+		isCutOff = isCutOff || to == follower.name && bytes.Contains(frame, []byte("last"))
+		return isDelivered
+	}
+	backup.blockCount, backup.confirmedCount = len(g.blocks), len(g.confirmed)
+	g.expectCode(g.submit(leader, "last"), "")
+	restored := g.getOthers(follower)
+	if keepsLeader {
+		restored, backup.blockCount = g.getOthers(follower, leader), len(g.blocks)
+	}
+	g.rollBack(backup, restored...)
+	for _, replica := range g.replicas {
+		replica.knownIncarnation = 1
+	}
+	g.world.Filter = nil
+	g.start(g.replicas...)
+	g.checkConvergence()
+	return g, dropped
+}
+
+func TestRestoreSavesOnlyTheBlockThatNoDiskProves(t *testing.T) {
+	t.Parallel()
+	if _, dropped := restoreFromUninformedFollower(t, true); len(dropped) > 0 {
+		t.Errorf("the restore has dropped %+v, expected none beside the leader's disk", dropped)
+	}
+	g, dropped := restoreFromUninformedFollower(t, false)
+	if len(dropped) != 1 || string(dropped[0].Transactions[0]) != "last" {
+		t.Fatalf("the restore has dropped %+v, expected the last block", dropped)
+	}
+	if height, isKnown := g.findLeader().FindLastHeight(dropped[0].Term); !isKnown || height != dropped[0].Height-1 {
+		t.Errorf("FindLastHeight returns %d and %t, expected %d", height, isKnown, dropped[0].Height-1)
+	}
+}
+
+func TestKnownIssueRestoreDropsABlockWhoseCommitTheSurvivorMissed(t *testing.T) {
+	t.Parallel()
+	g, _ := restoreFromUninformedFollower(t, false)
+	_, err := g.findLeader().Peek().Query([]byte("last"))
+	knownissue.Expect(t, err != nil, "a restore drops a confirmed block that the surviving follower has")
 }
