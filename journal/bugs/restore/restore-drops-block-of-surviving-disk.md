@@ -23,11 +23,24 @@ With writes of 3 s, a leader that waited for its own write handed over, although
 **Tests.** `TestRestoreKeepsEveryBlockThatTheSurvivorHasApplied` failed in 24 of 24 runs without the fix, for a leader and a follower, and for finality delays of 0, 400 and 3,000 ms.
 
 **Cost.** One more fsync on each replica for an entry that no other follows in time: an idle ledger has two per block. It adds to the latency only if the finality delay is shorter than the replication and both writes.
+The table has five replicas in virtual time, with 100 transactions/s and a block interval of 70 ms. Each cell is the fsyncs per second on one replica and the p99 beyond the finality delay, before and after. Full size was not measured.
+
+| Finality delay | Writes of 2 ms | Writes of 50 ms |
+|---|---|---|
+| 0 | 14.3 to 28.6; 68 to 71 ms | 3.6 to 7.2; 326 to 376 ms |
+| 100 ms | 14.2 to 14.2; 62 ms | 14.2 to 16.9; 62 to 153 ms |
+| 400 ms | 4.8 to 9.5; 62 ms | 4.8 to 9.6; 62 ms |
+| 600 ms | 2.4 to 3.6; 61 ms | 2.4 to 7.2; 61 ms |
+| 1 s | 1.6 to 2.0; 61 ms | 1.6 to 4.1; 61 ms |
+| 2 s | 0.9 to 1.0; 62 ms | 0.9 to 2.0; 62 ms |
+| 4 s | 0.9 to 0.9; 61 ms | 0.9 to 0.9; 61 ms |
+
+At 400 ms the next append comes 4 ms too late with this interval. A span that depends on the interval should save that write, and was not tried.
 
 ## What no disk proves
 
 A follower that fails between its acknowledgement and the news of the commit has a block that may be confirmed. Its disk equals that of a run in which a later leader replaced the block, and a lost block contradicts it.
-So the restore must drop it. The replica first saves such blocks in its data directory. `ledger losses` and `ledger restore --from` name the file unless another disk has kept them (`TestRestoreSavesAndNamesTheBlockThatItDrops`).
+So the restore drops it (`TestKnownIssueRestoreDropsABlockWhoseCommitTheSurvivorMissed`). The replica first saves such blocks in its data directory. `ledger losses` and `ledger restore --from` name the file unless another disk has kept them (`TestRestoreSavesAndNamesTheBlockThatItDrops`).
 
 **A witness could separate those runs** if it has the block's checkpoint. That was not built. The comparison needs the block applied, so the truncation would have to move from the poll to a leader, behind a wait for
 the witnesses. A restore would then need witnesses that may be down or restored with it, and one replica of an earlier release would still make the group truncate in its poll. It helps only if that follower has the
