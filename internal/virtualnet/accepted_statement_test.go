@@ -215,9 +215,13 @@ func (n *pair) forgeDelivery() *registry.KeySet {
 func (n *pair) forgeClaim() *registry.KeySet { return n.forgeClaimAt(n.getOverview(beta).Time) }
 
 func (n *pair) forgeClaimAt(blockTime ir.Time) *registry.KeySet {
+	return n.forgeClaimOf(1e6, blockTime)
+}
+
+func (n *pair) forgeClaimOf(height uint64, blockTime ir.Time) *registry.KeySet {
 	profile := n.getAlphaProfile()
 	keySet := profile.KeySets[optimistic.RoleProposer]
-	forged := ir.Checkpoint{Ledger: alpha, Height: 1e6, Time: blockTime, Root: ir.Hash{1}}
+	forged := ir.Checkpoint{Ledger: alpha, Height: height, Time: blockTime, Root: ir.Hash{1}}
 	body, signer := optimistic.NewClaim(0, []ir.Checkpoint{forged}), ir.Quorum{Epoch: 1}
 	key := n.ProcessKeys[keySet.Members[1]][keySet.Epochs[0].Keys[1]]
 	signer.Add(1, key.Sign(body.Hash(n.Registry.Network(), profile.ID)))
