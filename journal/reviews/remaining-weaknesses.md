@@ -41,8 +41,6 @@ Model testers and developers reported these from reading, or saw them once.
 - The archiver exits with a clear error if the first line of its active segment is damaged, because a newer format looks the same.
 - A restore can drop a block that only a follower has shown, if that follower and the leader both crash before their next log write.
 - An idle channel can copy a route whose hub died in the last 5 s, so that messages with very short timeouts expire.
-- If the registry refresh after a Go reconciliation fails, a repeated reconciliation can count as the incarnation's first, and resume a later stop.
-- A Go producer that only an outage stopped can save a failed message before a lost one, if an operator reconciles while it runs.
 - A voter's ledger on governance 2 ignores `resumes`, so a blocked fan-out needs `resume`.
 - Under a leader of ea271bc, an upgraded follower that catches up may hold the state of earlier terms in memory.
 - A slow check of a resolution delays the later transactions of its stream.

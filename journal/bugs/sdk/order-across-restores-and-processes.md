@@ -1,7 +1,7 @@
 # Four leads on the order across restores and processes
 
-**Found by** reading; see [remaining-weaknesses.md](../../reviews/remaining-weaknesses.md), [stalled-producer-reorders-channel.md](stalled-producer-reorders-channel.md) and
-[buffered-message-precedes-lost-messages.md](buffered-message-precedes-lost-messages.md). The first two were shown on a fake ledger only.
+**Found by** reading; see [stalled-producer-reorders-channel.md](stalled-producer-reorders-channel.md) and
+[buffered-message-precedes-lost-messages.md](../restore/buffered-message-precedes-lost-messages.md). The first two were shown on a fake ledger only.
 
 **Fixed: a repeated reconciliation resumed a later stop.** The first one recorded the incarnation from a registry refresh that could fail, so the repeat counted as the first. It now also takes the incarnation that
 its own stream has reported. Test: `TestRepeatedReconciliationKeepsALaterStopAfterAFailedRefresh`.
