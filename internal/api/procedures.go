@@ -46,6 +46,7 @@ var procedures = map[string]procedure{
 	netdir.FirstStartPath:    {role: registry.ClientWriter},
 	netdir.FinishRestorePath: {role: registry.ClientWriter},
 	netdir.LossPath:          {role: registry.ClientWriter},
+	netdir.DiskQueryPath:     {role: registry.ClientWriter},
 
 	rpc.LedgerServiceGetOverviewProcedure:      {role: registry.ClientMonitor},
 	rpc.LedgerServiceGetReplicaStatusProcedure: {role: registry.ClientMonitor},

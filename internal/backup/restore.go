@@ -58,6 +58,8 @@ type Target struct {
 	DroppedBlocks []string `json:"dropped_blocks,omitempty"`
 
 	local []string
+	// remoteOriginalCount is the result of countRemoteOriginals.
+	remoteOriginalCount int
 }
 
 // Result is what Run has done or, in a dry run, would do.
@@ -220,6 +222,7 @@ func (r *restoreRun) beginRestore(ctx context.Context) error {
 		if err := r.checkRemoteStopped(ctx, target); err != nil {
 			return err
 		}
+		target.remoteOriginalCount = r.countRemoteOriginals(ctx, target)
 	}
 	if err := r.checkDisksLost(); err != nil {
 		return err
@@ -233,13 +236,14 @@ func (r *restoreRun) beginRestore(ctx context.Context) error {
 	return r.startReplicas(ctx)
 }
 
-// checkDisksLost fails if a ledger's local originals intersect every majority, so that it recovers without a restore.
+// checkDisksLost fails if a ledger's known originals intersect every majority, so that it recovers without a restore.
 func (r *restoreRun) checkDisksLost() error {
 	for _, target := range r.targets {
 		originalCount, err := r.inspectDisks(target)
 		if err != nil {
 			return err
 		}
+		originalCount += target.remoteOriginalCount
 		if memberCount := len(target.local) + len(target.Remote); originalCount > (memberCount-1)/2 {
 			return ir.Errorf(ir.CodeInvalidArgument, "%[1]d of the %[2]d disks of %[3]s are originals and as new as the backup, "+
 				"so `hopgate up %[3]s` should lose nothing. If `hopgate health` asks for a restore, omit --from. To return "+

@@ -276,12 +276,19 @@ func (r stallReader) Read(buffer []byte) (int, error) {
 }
 
 func (r *Request) sendRequest(ctx context.Context, method, replica, path string) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(ctx, method, "https://"+r.Registry.GetProcess(replica).APIAddress+path, http.NoBody)
+	return sendRequest(ctx, r.getCredentials(), r.Registry.GetProcess(replica), method, path, http.NoBody)
+}
+
+// sendRequest fails unless the response of replica has the status 200.
+func sendRequest(
+	ctx context.Context, credentials *keys.Credentials, replica *registry.Process, method, path string, body io.Reader,
+) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+replica.APIAddress+path, body)
 	if err != nil {
 		return nil, err
 	}
 	transport := &http.Transport{
-		TLSClientConfig: r.getCredentials().ClientConfig(replica), TLSHandshakeTimeout: stallTimeout, DisableKeepAlives: true,
+		TLSClientConfig: credentials.ClientConfig(replica.Name), TLSHandshakeTimeout: stallTimeout, DisableKeepAlives: true,
 	}
 	response, err := transport.RoundTrip(request)
 	if err != nil {

@@ -69,7 +69,14 @@ func (d *diagnosis) diagnoseRolledBackWitness(name string, blockers []witness.Bl
 		if others := d.listBlockers(blocking); slices.ContainsFunc(others, witness.Blocker.IsContradiction) {
 			return d.diagnoseRolledBackWitness(blocking.Name, others)
 		}
-		if blocker.Reason == witness.BlockStopped || d.Ledgers[blocking.Name].Overview.GetRollback() != nil {
+		overview := d.Ledgers[blocking.Name].Overview
+		if overview.GetRollback() != nil && ir.Incarnation(overview.Restore.GetIncarnation()) < blocking.Incarnation {
+			return d.diagnoseRollback(blocking, overview) // Its restore is signed already.
+		}
+		if blocker.Reason == witness.BlockStopped && slices.Contains(d.PermittedLedgers, blocking.Name) {
+			return newUnusedPermitProblem(blocking.Name, []string{blocking.Name})
+		}
+		if blocker.Reason == witness.BlockStopped || overview.GetRollback() != nil {
 			stopped = append(stopped, witness.Blocker{Ledger: blocking.ID, Reason: witness.BlockStopped})
 		}
 	}

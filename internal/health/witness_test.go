@@ -99,3 +99,17 @@ links: [{between: [A, B], protocol: light_client}]`}).LoadRegistry())
 		t.Errorf("the commands are %q, expected %q", commands, expected)
 	}
 }
+
+func TestNoRemedyRestoresAWitnessWhoseRestoreAwaitsItsPermit(t *testing.T) {
+	observed := newPairObservation(t)
+	observed.PermittedLedgers = []string{"A"}
+	observed.failReads("B")
+	observed.editProcess("B-r1", func(process *health.ProcessObservation) {
+		process.Replica.Blockers = []witness.Blocker{{Ledger: 1, Reason: witness.BlockStopped}}
+	})
+	findings := health.Diagnose(*observed.Observation)
+	finding := findings[slices.IndexFunc(findings, func(f health.Finding) bool { return f.Kind == health.KindLedger && f.Name == "B" })]
+	if expected := "ledger finish-restore A"; strings.Join(finding.Commands[0], " ") != expected {
+		t.Errorf("the remedy of B is %q, expected the command %q", finding.Remedy, expected)
+	}
+}

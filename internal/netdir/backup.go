@@ -11,6 +11,10 @@ import (
 // reports that a backup is saved, with its time in RFC 3339 as the parameter "time".
 const BackupPath = "/backup"
 
+// DiskQueryPath is the path on a replica's API address at which OperatorTool asks whether the disk of a stopped replica
+// in the same directory makes a restore needless.
+const DiskQueryPath = "/disk-query"
+
 func (d Directory) getBackupTimePath(replica string) string {
 	return d.join("run", replica+".last-backup")
 }

@@ -40,3 +40,10 @@ func (n *node) serveBackupReport(response http.ResponseWriter, request *http.Req
 		http.Error(response, err.Error(), http.StatusInternalServerError)
 	}
 }
+
+// serveDiskQuery serves a POST to netdir.DiskQueryPath.
+func (n *node) serveDiskQuery(response http.ResponseWriter, request *http.Request) {
+	if requireOperator(response, request, "inspect a disk") {
+		backup.ServeDiskQuery(response, request, n.Directory, n.newest.Load())
+	}
+}

@@ -209,6 +209,7 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) api.Server 
 			"POST " + netdir.FirstStartPath:    n.newFirstStartHandler(replica),
 			"POST " + netdir.FinishRestorePath: n.newFinishRestoreHandler(replica),
 			"POST " + netdir.LossPath:          http.HandlerFunc(n.serveLossDeclaration),
+			"POST " + netdir.DiskQueryPath:     http.HandlerFunc(n.serveDiskQuery),
 			"GET " + netdir.BackupPath:         n.newBackupHandler(id, replica),
 			"POST " + netdir.BackupPath:        refuseProcesses(http.HandlerFunc(n.serveBackupReport)),
 			api.ProfilePath:                    http.HandlerFunc(pprof.Index),

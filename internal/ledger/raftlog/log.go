@@ -109,6 +109,8 @@ func (l *Log) Write(state storage.HardState, entries []storage.Entry) error {
 // after neededIndex as far as they fit into maxBytes. It reports whether the disk has entries up to
 // baseIndex, which it may also have retained at an earlier compaction.
 func (l *Log) AdvanceBase(appliedIndex, neededIndex, slackBytes, maxBytes uint64) bool {
+	// Every member keeps the log for a follower that catches up, so a slow one could otherwise fill all disks at once.
+	maxBytes = min(maxBytes, l.disk.GetFreeBytes()/2+l.disk.GetFootprint(l.baseIndex)/2)
 	droppedCount := sort.Search(int(appliedIndex-l.baseIndex), func(offset int) bool {
 		index := l.baseIndex + uint64(offset) + 1
 		size := l.disk.GetFootprint(index)

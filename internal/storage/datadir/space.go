@@ -3,7 +3,6 @@ package datadir
 import (
 	"fmt"
 	"io"
-	"math"
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/storage"
@@ -17,15 +16,6 @@ const (
 	maxStreamPinBytes = 8 << 30
 	pinCheckInterval  = 100 * time.Millisecond
 )
-
-// getFreeBytes returns the free space of the file system of path, which is unlimited if it reports none.
-func (o Options) getFreeBytes(path string) uint64 {
-	usage, err := o.fs.GetDiskUsage(path)
-	if err != nil || usage.TotalBytes == 0 {
-		return math.MaxUint64
-	}
-	return usage.AvailBytes
-}
 
 // limitPins revokes stream once the open streams retain too much, unless isDone is closed before.
 func (s *fileState) limitPins(stream *io.PipeWriter, isDone <-chan struct{}) {
@@ -54,7 +44,7 @@ func (d *fileDisk) releaseObsoleteData(path string, state *fileState, neededInde
 		return err
 	}
 	// Otherwise the entries stay, for members that are behind.
-	if d.log.GetObsoleteBytes(neededIndex-1) > d.options.getFreeBytes(path) {
+	if d.log.GetObsoleteBytes(neededIndex-1) > d.log.GetFreeBytes() {
 		d.options.Logger.Warn("the disk is nearly full; deleting the obsolete part of the log", "path", path)
 		return d.log.DeleteObsoleteSegments(neededIndex - 1)
 	}

@@ -13,7 +13,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/fallowmere/hopgate/internal/ledger/raftlog"
 	"github.com/fallowmere/hopgate/internal/storage"
+	"github.com/fallowmere/hopgate/internal/storage/diskfile"
 )
 
 // boundedFS refuses to create a file while the files in memory take its capacity.
@@ -81,6 +83,23 @@ func TestStreamThatWouldFillTheDiskIsRevoked(t *testing.T) {
 		load.requireRecords(t)
 		readSnapshot(t, load.disk)
 	})
+}
+
+func TestLogThatIsKeptForAFollowerLeavesFreeSpace(t *testing.T) {
+	t.Parallel()
+	const capacity = 1 << 20
+	memory := vfs.NewMem()
+	disk := openSmallDisk(t, newBoundedFS(memory, capacity))
+	defer disk.Close()
+	for index := uint64(1); index <= 2*capacity/diskfile.PageSize; index++ {
+		requireNoError(t, disk.Log().Append(storage.HardState{}, []storage.Entry{{Index: index, Data: makeEntryData(index)}}, true))
+		if log := raftlog.Open(disk, 4); log.AdvanceBase(index, 0, 0, 1<<30) {
+			requireNoError(t, log.Compact(log.GetBaseIndex()))
+		}
+	}
+	if size := measureTree(memory, testDirectory); size < capacity/4 || size > 3*capacity/4 {
+		t.Fatalf("the directory has %d bytes, expected about half of %d", size, capacity)
+	}
 }
 
 func TestAppendAfterTheEndOfAStreamCompactsTheLog(t *testing.T) {

@@ -104,6 +104,11 @@ func (l *Log) GetFootprint(index uint64) uint64 {
 	return max(l.getEndBytes()-first.precedingBytes, uint64(storedBytes)+uint64(last.length))
 }
 
+// GetFreeBytes implements storage.Log.
+func (l *Log) GetFreeBytes() uint64 {
+	return diskfile.GetFreeBytes(l.pool.files.FS, l.pool.files.Directory)
+}
+
 func (l *Log) getEndBytes() uint64 {
 	if len(l.entries) == 0 {
 		return 0
@@ -157,7 +162,10 @@ func (l *Log) ReadPart(index uint64, offset int, data []byte) error {
 	l.indexing.Lock()
 	location := l.findLocation(index)
 	l.indexing.Unlock()
-	if location.segment == nil || offset+len(data) > int(location.length) {
+	if location.segment == nil { // Open has verified the log, so this is a wrong Compact, which every replica would repeat.
+		return fmt.Errorf("storage: %s has compacted entry %d, to which a record refers", l.pool.files.Directory, index)
+	}
+	if offset+len(data) > int(location.length) {
 		return storage.NewCorruptionError("%s lacks %d bytes at offset %d of entry %d",
 			l.pool.files.Directory, len(data), offset, index)
 	}

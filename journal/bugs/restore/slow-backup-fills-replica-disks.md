@@ -8,6 +8,8 @@ The command went on to the next replica, which exited too, and the ledger lost i
 **Fix.** The storage layer checks the pins of every stream each 100 ms, and revokes the stream once they exceed the free space or 8 GiB. The next append compacts the log, because the next
 commit can be 128 MiB later. A trailer tells the command, which then tries no other replica.
 
+The log that every member keeps for a follower's catch-up had a bound of 1 GiB, whatever the volume. It is now also at most half of the space that is free without it.
+
 A start deletes unused data files and generations before its first write. If the log's obsolete segments exceed the free space, it deletes them too, without a record.
 So `wal.Open` accepts a log without its oldest segments, and the existing comparison with the state decides whether that is corruption.
 
@@ -20,6 +22,6 @@ So `wal.Open` accepts a log without its oldest segments, and the existing compar
 
 The tester's case now passes, and a replica whose volume 54749450 had filled started again without help.
 
-**Tests.** `TestStreamThatWouldFillTheDiskIsRevoked`, `TestDiskThatIsFullOfObsoleteDataOpens`, `TestRevokedBackupTriesNoOtherReplica`.
+**Tests.** `TestStreamThatWouldFillTheDiskIsRevoked`, `TestLogThatIsKeptForAFollowerLeavesFreeSpace`, `TestDiskThatIsFullOfObsoleteDataOpens`, `TestRevokedBackupTriesNoOtherReplica`.
 
-**Cost.** A backup that is too slow for the free space fails. The log that members keep for a follower's catch-up has its own bound of 1 GiB, which ignores the free space.
+**Cost.** A backup that is too slow for the free space fails. So does a catch-up, which then starts again.

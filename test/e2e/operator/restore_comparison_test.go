@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fallowmere/hopgate/internal/backup"
+	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/internal/testnet"
 )
@@ -109,6 +110,34 @@ func TestRestoreIsNotFinishedWhileHostsHaveAnotherFile(t *testing.T) {
 	d.restoreHosts(newPath)
 	d.MustRun(restore...)
 	requireInboxSize(t, d.Network, 2)
+}
+
+func TestNeedlessRestoreIsRefusedOnSeveralHosts(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t)
+	restore := []string{"ledger", "restore", "b", "--from", takeBackup(t, d.Network, "b"), "--dry-run"}
+	d.sendMessage()
+	for _, name := range listReplicas("b") {
+		// A replica that sends a backup has stored every block.
+		d.MustRun("backup", "--ledger", "b", "--replica", name, "--output", filepath.Join(t.TempDir(), "b.backup"))
+	}
+	for _, name := range listReplicas("b") {
+		d.getHost(name).MustRun("down", name)
+	}
+	for _, name := range []string{"b-r1", "b-r2", "b-r3"} {
+		requireFailure(t, d.Run(restore...), "should lose nothing")
+		d.MustRun(append(restore, "--discard-disks")...)
+		d.getHost(name).WipeReplica(name)
+	}
+	d.MustRun(restore...)
+}
+
+func TestKnownIssueNeedlessRestoreIsSignedIfNoReplicaRunsOnItsHosts(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t)
+	restore := []string{"ledger", "restore", "a", "b", "--from", takeBackup(t, d.Network, "a"), "--from", takeBackup(t, d.Network, "b")}
+	d.runOnHosts("down")
+	knownissue.Expect(t, d.Run(restore...).ExitCode == 0, "the operator's directory cannot see that every disk is intact")
 }
 
 func TestRestoreFromOneFileIsRepeatedAfterFinishRestore(t *testing.T) {
