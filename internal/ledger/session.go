@@ -43,6 +43,7 @@ type session struct {
 	proof     *proof.Proof
 	matcher   *logmatch.Matcher
 	digests   *digest.Comparer
+	replay    *digest.ReplayGuard
 	uploader  *snapshot.Uploader
 	committer *commit.Committer
 	reads     *reads.Barriers
@@ -69,6 +70,7 @@ func (r *Replica) openSession() {
 	r.termSpans = raftlog.DecodeTermSpans(disk.State().Get([]byte(raftlog.TermSpansKey)))
 	r.pipeline.deliveredHeight = applied.Height
 	r.digests.Load(r.state, log, &r.applied)
+	r.replay = digest.NewReplayGuard(r.config.LastResult, log)
 }
 
 // startSession replaces the session by loaded, which has what comes from the disk, with new parts.

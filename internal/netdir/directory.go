@@ -78,6 +78,9 @@ func (d Directory) GetLockPath(name string) string { return d.join("run", name+"
 // GetBlockedPath returns the path of a process's BlockedPeers, which it reads on SIGUSR2.
 func (d Directory) GetBlockedPath(name string) string { return d.join("run", name+".blocked") }
 
+// GetLastResultPath returns the path of the digest of the last block that a replica has applied.
+func (d Directory) GetLastResultPath(name string) string { return d.join("run", name+".result") }
+
 // GetClockPath returns the path of a process's wall clock offset, a duration such as "-5s", which
 // it reads on SIGUSR2.
 func (d Directory) GetClockPath(name string) string { return d.join("run", name+".clock") }

@@ -57,9 +57,13 @@ func (n *node) runReplica(ctx context.Context, limits resources) (err error) {
 		return fmt.Errorf("open the API port: %w", err)
 	}
 	defer listener.Close()
+	lastResult, err := mapLastResult(n.Directory.GetLastResultPath(n.Name))
+	if err != nil {
+		return err
+	}
 	var replica *ledger.Replica
 	if err := n.startTransport(func(env actor.Environment) actor.Actor {
-		replica = n.newReplica(env, record, disk)
+		replica = n.newReplica(env, record, disk, lastResult)
 		n.keepTimeSaved(env, replica)
 		return linkstate.NewMonitor(env, replica, linkstate.Config{
 			Ledger: record.ID, Keyring: n.Directory.GetProcessKeyring(n.Name), Signatures: n.signatures,
@@ -111,7 +115,7 @@ func (n *node) openGateway(
 	}, store)
 }
 
-func (n *node) newReplica(env actor.Environment, record *registry.Ledger, disk storage.Disk) (replica *ledger.Replica) {
+func (n *node) newReplica(env actor.Environment, record *registry.Ledger, disk storage.Disk, lastResult []byte) (replica *ledger.Replica) {
 	current := n.newest.Load()
 	savedTime, awaitsClockSync := n.loadSavedTime()
 	return ledger.NewReplica(env, ledger.Config{
@@ -120,7 +124,7 @@ func (n *node) newReplica(env actor.Environment, record *registry.Ledger, disk s
 		SavedTime: savedTime, AwaitsClockSync: awaitsClockSync,
 		Disk: disk, Keyring: n.Directory.GetProcessKeyring(n.Name), Verifier: n.signatures, ForceRecovery: n.ForceRecovery,
 		LostReplicas: n.LostReplicas, RestorePermits: n.newRestorePermits(record.Name), SaveDroppedBlocks: n.saveDroppedBlocks,
-		GetMemberLoss: n.getMemberLoss, IsDrained: n.isDrained.Load,
+		GetMemberLoss: n.getMemberLoss, IsDrained: n.isDrained.Load, LastResult: lastResult,
 		Open: func(store statemachine.Store) (statemachine.Machine, error) {
 			machine, err := n.openGateway(record.ID, current, store)
 			if err != nil {

@@ -46,3 +46,19 @@ After a restart of every replica, uptime says nothing. A stored height up to whi
 
 In a mixed group the kept state included a replica of 635ed7f. It became the leader, the emptied replicas replayed the block, and two rounds of the remedy failed (one run).
 The remedy now replaces that replica too, which recovered 3 of 3 runs. If such a replica already leads and serves, the remedy still keeps it.
+
+## A replay that changes a result
+
+After a crash of all replicas, uptime says nothing, and if all four replay with the edited handler they agree, and no remedy is asked for: the confirmed sum 1 became 2 (K7).
+
+| Option | Why not |
+|---|---|
+| Store the height up to which a majority agreed, and let `health` keep that state | It does nothing when a majority has replayed, and the remedy comes after the wrong answers |
+| The leader's digest in the next log entry | The last blocks before a crash have no next entry, and it is a new format |
+| Record the build that applied the blocks, and refuse a replay by another | An upgrade after a crash is ordinary |
+| Write the digest to a file after each block | 4,600 system calls per second at the peak, on the event loop or with as many wake-ups |
+| **Keep the last digest in a mapped file, and exit if the replay gives another** | Chosen. It costs 48 bytes of stores and a checksum per block |
+
+The replica then never holds a state that contradicts its own earlier answer, and the earlier build brings it back. A record whose entry is not in the log is ignored, which covers an emptied disk, a snapshot and a restore.
+`TestReplayByAnEditedBuildChangesNoConfirmedResult` failed without it. **Left:** a power loss can lose up to 30 s of that file, and a sync per block would double the disk's operations.
+`TestKnownIssueEditedBuildChangesAResultAfterAPowerLoss` shows that.

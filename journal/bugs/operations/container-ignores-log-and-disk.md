@@ -5,6 +5,6 @@
 **Fix.** Standard output gets its lines through a queue of 4,096, which drops and counts the rest, and SIGPIPE is ignored. A log file is still written at once: its last lines must survive a crash, and a replica whose disk blocks should lose its leadership anyway.
 `/readyz` fails once the replica's disk or state is 5 s behind.
 
-**Tests.** `TestBlockedLogOutputDropsAndCountsLines` is of the new queue. The case "stalled disk" of `TestProbesFollowTheAgeOfTheLastEvent` is of the new condition.
+**Tests.** `TestLedgerServesWhileItsLogOutputIsBlockedOrClosed` failed without the fix, and `TestBlockedLogOutputDropsAndCountsLines` is of the new queue. Both scripts of the tester pass. The case "stalled disk" of `TestProbesFollowTheAgeOfTheLastEvent` is of the new condition.
 
 **Cost.** A crash can lose the last lines on standard output. All replicas of a ledger that is 5 s behind are not ready, which a platform takes as a reason to restart none.

@@ -4,9 +4,11 @@ package applications_test
 
 import (
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/testnet"
 	"github.com/fallowmere/hopgate/test/e2e/applications/countertest"
 )
@@ -46,4 +48,45 @@ func requireNoError(t *testing.T, err error) {
 	if err != nil {
 		t.Fatal(err)
 	}
+}
+
+// replayWithEditedBuild kills beta after a call, starts it with an edited handler and then with the original one, and
+// returns its state.
+func replayWithEditedBuild(t *testing.T, isPowerLoss bool) countertest.Summary {
+	t.Parallel()
+	network := testnet.Start(t, counterOptions)
+	original, edited := network.Executable, testnet.BuildBinary(t, counterPackage+"1edited")
+	network.MustRun("call", "--ledger", "beta", "--app", countertest.Name, "--input", "{}")
+	replicas := []string{"beta-r1", "beta-r2", "beta-r3", "beta-r4"}
+	testnet.WaitUntil(t, "every replica has applied the call", func() bool {
+		heights := map[uint64]bool{}
+		for _, process := range network.ListProcesses() {
+			if slices.Contains(replicas, process.Name) {
+				heights[process.Height] = true
+			}
+		}
+		return len(heights) == 1
+	})
+	network.MustRun("chaos", "kill", "--ledger", "beta")
+	for _, name := range replicas {
+		if isPowerLoss {
+			requireNoError(t, os.Remove(network.Directory.GetLastResultPath(name)))
+		}
+	}
+	network.Executable = edited
+	network.Run("up", "beta") // It fails unless every replica had stored its state before the kill.
+	network.Executable = original
+	network.MustRun("down", "beta")
+	network.MustRun("up", "beta")
+	return testnet.QueryApplication[countertest.Summary](network, "beta", countertest.Name, "")
+}
+
+func TestReplayByAnEditedBuildChangesNoConfirmedResult(t *testing.T) {
+	if summary, expected := replayWithEditedBuild(t, false), (countertest.Summary{Version: 1, KeyCount: 1, Sum: 1}); summary != expected {
+		t.Errorf("beta has the state %+v, expected %+v", summary, expected)
+	}
+}
+
+func TestKnownIssueEditedBuildChangesAResultAfterAPowerLoss(t *testing.T) {
+	knownissue.ExpectRace(t, replayWithEditedBuild(t, true).Sum != 1, "a replay with an edited handler changes a confirmed result")
 }
