@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"time"
 
+	"github.com/fallowmere/hopgate/apps/inbox"
 	"github.com/fallowmere/hopgate/ir"
 	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
 	"github.com/fallowmere/hopgate/registry"
@@ -147,12 +148,17 @@ func (c *Client) executeWithKey(
 type sharedProducerKey struct {
 	ledger        ir.LedgerID
 	operationType reflect.Type
+	// application is set for the inbox's calls. They send nothing, and a worker's lease depends on them.
+	application string
 	// destination is set while the ledger limits the client's sends, so that a congested path holds back no other.
 	destination ir.LedgerID
 }
 
 func (c *Client) getSharedProducer(ledger ir.LedgerID, value ir.Operation) *Producer {
 	key := sharedProducerKey{ledger: ledger, operationType: reflect.TypeOf(value)}
+	if call, isCall := value.(*ir.Call); isCall && call.Application == inbox.Name {
+		key.application = call.Application
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if send, isSend := value.(*ir.Send); isSend && c.producers[key] != nil && time.Now().UnixNano() < c.producers[key].pacedUntil.Load() {

@@ -21,6 +21,8 @@ func TestClientResendsARefusedResubmission(t *testing.T) { runOnTwoLedgers(t, "r
 
 func TestClientAcrossOperatorCommands(t *testing.T) { runOnTwoLedgers(t, "operations.js") }
 
+func TestWorkerAndSubscriptionDoNotHang(t *testing.T) { runOnTwoLedgers(t, "leases.js") }
+
 func runOnTwoLedgers(t *testing.T, scriptName string) {
 	t.Helper()
 	runWithRules(t, scriptName, registry.RulesVersion)

@@ -29,6 +29,10 @@ export class CertificateFile {
     );
   }
 
+  hasExpired(): boolean {
+    return Date.parse(new X509Certificate(this.#contents).validTo) < Date.now();
+  }
+
   /** Reads the file again. If it has become unreadable or invalid, or names another identity, the last valid certificate stays in use. */
   loadSecureContext(): SecureContext {
     try {

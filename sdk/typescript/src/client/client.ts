@@ -1,3 +1,4 @@
+import { resolve } from "node:path";
 import { randomInt } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import { checkRule, HopgateError, quoteText } from "../verifier/errors.js";
@@ -16,6 +17,7 @@ import { isRetryable, type PollResult, ReplicaSet, type Timeouts } from "./failo
 import { generateKey } from "./generated-key.js";
 import { checkKeys, checkTexts, convertCursor, convertToBytes, copyInput } from "./input.js";
 import { KeyFates } from "./key-fates.js";
+import { LeaseKeeper } from "./lease-keeper.js";
 import { LedgerClocks } from "./ledger-time.js";
 import { buildListRequest, convertMessagePage, type MessagePage, type MessageFilter } from "./message-list.js";
 import { ChannelGapError } from "./ordering.js";
@@ -113,6 +115,7 @@ export class Client {
     registry: Registry,
     private readonly credentials: Credentials,
     private readonly timeouts: Timeouts,
+    private readonly directory: string,
   ) {
     this.#registry = registry;
     this.#certificate = new CertificateFile(credentials.certificatePath, registry.authority);
@@ -122,7 +125,12 @@ export class Client {
   static async open(directory: string, options: ClientOptions = {}): Promise<Client> {
     checkKeys("the options", options, ["name", "failoverTimeoutMs", "requestTimeoutMs"]);
     const { name = await selectDefaultClient(directory), failoverTimeoutMs = 1000, requestTimeoutMs = 20_000 } = options;
-    return new Client(await loadRegistry(directory), await loadCredentials(directory, name), { failoverTimeoutMs, requestTimeoutMs });
+    return new Client(
+      await loadRegistry(directory),
+      await loadCredentials(directory, name),
+      { failoverTimeoutMs, requestTimeoutMs },
+      resolve(directory),
+    );
   }
 
   /** The latest registry that the client knows. */
@@ -337,10 +345,13 @@ export class Client {
     encode: (registry: Registry) => Uint8Array[],
     options: WriteOptions,
     messages: readonly Message[] = [],
+    isInboxCall = false,
   ): Promise<(CallResult | HopgateError)[]> {
     checkKeys("the options", options, ["idempotencyKey", "keyCreatedAt"]);
     const messageKeys = messages.map((message) => (message as Message | null)?.idempotencyKey); // `encode` checks the messages.
-    return this.#keyFates.runWrite(ledgerName, options.idempotencyKey, messageKeys, () => this.#submitWrite(ledgerName, encode, options, messages));
+    return this.#keyFates.runWrite(ledgerName, options.idempotencyKey, messageKeys, () =>
+      this.#submitWrite(ledgerName, encode, options, messages, isInboxCall),
+    );
   }
 
   async #submitWrite(
@@ -348,6 +359,7 @@ export class Client {
     encode: (registry: Registry) => Uint8Array[],
     { idempotencyKey, keyCreatedAt }: WriteOptions,
     messages: readonly Message[],
+    isInboxCall: boolean,
   ): Promise<(CallResult | HopgateError)[]> {
     checkRule(!keyCreatedAt || idempotencyKey !== undefined, "invalid_argument", "keyCreatedAt needs idempotencyKey");
     const { ledger, operations, channels, operationChannels } = await this.#resolve(ledgerName, (registry) => ({
@@ -381,7 +393,7 @@ export class Client {
       const scope = this.#scopes.selectScope(getRecord(), producer);
       const transaction = signTransaction(this.#registry.network, this.credentials, ledger.id, producer, encoded, timeMs, scope);
       const fetchResponse = async () =>
-        (await (await this.#awaitReplicas(ledger)).submit(transaction, ledger.finality_delay_ms)) as Responses["Submit"];
+        (await (await this.#awaitReplicas(ledger)).submit(transaction, ledger.finality_delay_ms, isInboxCall)) as Responses["Submit"];
       const renew = async (retained: Uint8Array[]): Promise<Submission | undefined> => {
         await this.#pollReplicas(ledger);
         return this.#clocks.estimateMaxTime(ledger.id) < timeMs + PRODUCER_RETENTION_MS ? createSubmission(producer, retained) : undefined;
@@ -473,7 +485,7 @@ export class Client {
   /** Runs an application's call handler, and returns once that is final. */
   async call(ledger: string, application: string, input: Uint8Array | string, options: WriteOptions = {}): Promise<CallResult> {
     const operation = encodeCall(application, input);
-    return getOnlyResult(await this.#execute(ledger, () => [operation], options));
+    return getOnlyResult(await this.#execute(ledger, () => [operation], options, [], application === "inbox"));
   }
 
   /** Tells a restored ledger that this client has accounted for its writes in the lost blocks. */
@@ -722,6 +734,8 @@ export class Client {
       call: (input) => this.call(ledger, "inbox", input),
       follow: (buildRequest, signal) => this.#follow(ledger, "FollowInbox", buildRequest, signal),
       isClosed: () => this.#closer.signal.aborted,
+      startLeaseKeeper: (group, leaseTimeoutMs) =>
+        new LeaseKeeper({ directory: this.directory, options: { ...this.timeouts, name: this.credentials.name }, ledger, group, leaseTimeoutMs }),
     };
   }
 

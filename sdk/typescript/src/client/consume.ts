@@ -5,6 +5,7 @@ import { checkRule, HopgateError, quoteText } from "../verifier/errors.js";
 import { decodeText } from "../verifier/wire.js";
 import { isRetryable, UnknownFateError } from "./failover.js";
 import { checkKeys } from "./input.js";
+import { getMonotonicTime, type LeaseKeeper } from "./lease-keeper.js";
 import { type CallResult, convertInboxEntry, type InboxEntry, type Responses } from "./responses.js";
 import { INCARNATION_SPAN } from "./unconfirmed.js";
 
@@ -55,6 +56,7 @@ export interface InboxConnection {
   call(input: string): Promise<CallResult>;
   follow(buildRequest: () => object, signal: AbortSignal): AsyncIterable<Responses["FollowInbox"]>;
   isClosed(): boolean;
+  startLeaseKeeper(group: string, leaseTimeoutMs: number): LeaseKeeper;
 }
 
 function isRefusal(error: unknown, prefix: string): boolean {
@@ -89,8 +91,7 @@ export class GroupWorker {
   #end = 0;
   /** The cursor up to which the entries of the lease are processed. */
   #cursor = 0;
-  /** The earliest `performance.now()` at which another worker can take over. */
-  #expiresAt = 0;
+  readonly #keeper: LeaseKeeper;
   #isAtEnd = false;
 
   constructor(
@@ -108,12 +109,14 @@ export class GroupWorker {
     this.#renewalIntervalMs = Math.min(workerTimeoutMs / 4, MAX_RENEWAL_INTERVAL_MS);
     // The answers of two consecutive calls each take a finality delay.
     this.#leaseTimeoutMs = workerTimeoutMs + 2 * finalityDelayMs;
+    this.#keeper = inbox.startLeaseKeeper(group, this.#leaseTimeoutMs);
   }
 
   async run(): Promise<void> {
     try {
       while (!this.#isAtEnd) await this.#runLease();
     } finally {
+      await this.#keeper.close();
       // If this fails, the lease expires and the uncommitted entries are delivered again.
       if (this.#lease !== 0) await callGroup(this.inbox, this.#buildCall("leave")).catch(() => undefined);
     }
@@ -127,10 +130,10 @@ export class GroupWorker {
   async #renewLease(call: GroupCall, signal?: AbortSignal): Promise<GroupResult> {
     for (;;) {
       signal?.throwIfAborted();
-      const expiresAt = performance.now() + this.#leaseTimeoutMs;
+      const startedAt = getMonotonicTime();
       try {
         const result = await callGroup(this.inbox, call);
-        this.#expiresAt = expiresAt;
+        this.#keeper.recordRenewal(result.lease ?? this.#lease, startedAt);
         return result;
       } catch (error) {
         const isTransient = error instanceof UnknownFateError || (error instanceof HopgateError && TRANSIENT_CODES.includes(error.code));
@@ -192,7 +195,7 @@ export class GroupWorker {
     try {
       for await (const { entries = [], cursor = "0" } of this.#followLease(stopped.signal)) {
         for (const entry of entries) {
-          if (stopped.signal.aborted || performance.now() > this.#expiresAt) return;
+          if (stopped.signal.aborted || this.#keeper.mayHaveExpired()) return;
           await this.handle({ ...convertInboxEntry(entry), partition: entry.partition ?? 0, lease: BigInt(this.#lease) });
           this.#cursor = Number(entry.cursor);
           if (performance.now() - yieldedAt < MAX_BUSY_MS) continue;

@@ -13,6 +13,8 @@ const MAX_TIMEOUT_EXTENSIONS = 8;
 const MAX_SESSION_MEGABYTES = 1024;
 const END_STREAM_FLAG = 2;
 const RETRY_AFTER_FIELD = 5;
+/** OpenSSL's codes for a certificate of another authority. */
+const UNTRUSTED_CODES: unknown[] = ["UNABLE_TO_VERIFY_LEAF_SIGNATURE", "CERT_SIGNATURE_FAILURE"];
 
 /** A failed exchange with one replica. */
 export class ReplicaError extends HopgateError {
@@ -26,6 +28,9 @@ export class ReplicaError extends HopgateError {
     super(code, detail);
   }
 }
+
+/** A handshake's failure on the client's own certificate, or on a replica's that it cannot trust. */
+export class CertificateError extends ReplicaError {}
 
 interface RpcError {
   code?: string;
@@ -141,7 +146,12 @@ export class Endpoint {
       if (status === undefined) throw new Error("the connection ended before the response");
       if (status !== 200) throw convertRpcError(JSON.parse(Buffer.concat(errorChunks).toString()) as RpcError);
     } catch (error) {
-      throw error instanceof ReplicaError ? error : new ReplicaError("unavailable", `replica ${this.name}: ${String(error)}`, isSent);
+      if (error instanceof ReplicaError) throw error;
+      if (this.certificate.hasExpired()) {
+        throw new CertificateError("unavailable", "the client's certificate has expired; renew it with `hopgate certificate renew`", isSent);
+      }
+      const ErrorType = UNTRUSTED_CODES.includes((error as { code?: string }).code) ? CertificateError : ReplicaError;
+      throw new ErrorType("unavailable", `replica ${this.name}: ${String(error)}`, isSent);
     } finally {
       clearTimeout(watchdog);
     }

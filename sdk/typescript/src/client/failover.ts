@@ -3,7 +3,7 @@ import { randomInt } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import { checkRule, HopgateError } from "../verifier/errors.js";
 import type { Confirmation } from "./confirmation.js";
-import { type Endpoint, ReplicaError } from "./endpoint.js";
+import { CertificateError, type Endpoint, ReplicaError } from "./endpoint.js";
 import { RequestLimiter } from "./limiter.js";
 
 const RETRYABLE_CODES = ["not_leader", "unavailable", "overloaded", "rate_limited"];
@@ -12,7 +12,7 @@ const MAX_BACKOFF_MS = 200;
 const MAX_OVERLOAD_DELAY_MS = 500;
 const MAX_TIMEOUT_FACTOR = 8;
 /** Together they stay below the 1,000 streams of a connection. */
-const [MAX_CONCURRENT_WRITES, MAX_CONCURRENT_READS] = [768, 192];
+const [MAX_CONCURRENT_WRITES, MAX_CONCURRENT_INBOX_CALLS, MAX_CONCURRENT_READS] = [768, 16, 192];
 
 /** A write reached a ledger but got no final answer, so it may have been saved. Repeat it only with an idempotency key. */
 export class UnknownFateError extends HopgateError {
@@ -45,6 +45,8 @@ export class ReplicaSet {
   /** The index of the replica that is tried first. */
   #preferredIndex = 0;
   readonly #writes = new RequestLimiter(MAX_CONCURRENT_WRITES, isRetryable);
+  /** A send keeps its slot while it waits for a link. The inbox's calls send nothing, and a worker's lease depends on them. */
+  readonly #inboxCalls = new RequestLimiter(MAX_CONCURRENT_INBOX_CALLS, isRetryable);
   readonly #reads = new RequestLimiter(MAX_CONCURRENT_READS, isRetryable);
 
   constructor(
@@ -135,10 +137,10 @@ export class ReplicaSet {
   }
 
   /** Submits the same bytes until the leader gives a final answer. Only an UnknownFateError leaves open whether they were applied. */
-  async submit(transaction: Uint8Array, finalityDelayMs: number): Promise<unknown> {
+  async submit(transaction: Uint8Array, finalityDelayMs: number, isInboxCall = false): Promise<unknown> {
     const fate = { isUnknown: false };
     try {
-      return await this.#writes.runRequest(transaction.length, () =>
+      return await (isInboxCall ? this.#inboxCalls : this.#writes).runRequest(transaction.length, () =>
         this.#call(
           "Submit",
           { transaction: Buffer.from(transaction).toString("base64") },
@@ -153,6 +155,8 @@ export class ReplicaSet {
 
   /** Yields a stream's messages across failovers and outages. `buildRequest` runs for each connection. */
   async *follow(method: string, buildRequest: () => object, signal?: AbortSignal): AsyncGenerator<unknown, never> {
+    /** The replicas whose handshakes have failed on a certificate since the last message. */
+    const untrusted = new Set<string>();
     for (let failureCount = 0; ; failureCount++) {
       signal?.throwIfAborted();
       const endpoint = this.#selectEndpoint();
@@ -160,12 +164,16 @@ export class ReplicaSet {
       try {
         for await (const message of endpoint.follow(method, buildRequest(), this.#getTimeout(failureCount))) {
           await this.confirmation.checkReplica(endpoint.name);
+          untrusted.clear();
           firstMessageAt ??= performance.now();
           signal?.throwIfAborted();
           yield message;
         }
       } catch (error) {
         if (!isRetryable(error)) throw error;
+        if (error instanceof CertificateError && untrusted.add(endpoint.name).size > this.getEndpoints().length / 2) {
+          throw new HopgateError("unauthorized", error.detail);
+        }
         // A replica that answers and then ends the stream at once would otherwise be retried without a delay.
         if (firstMessageAt !== undefined && performance.now() - firstMessageAt >= MAX_BACKOFF_MS) failureCount = 0;
         await this.#recordFailure(endpoint, error, failureCount);
