@@ -1,4 +1,4 @@
-// Package knownissue marks a test as an expected failure. docs/known-issues.md lists the issues with their tests.
+// Package knownissue marks a test as an expected failure. README.md lists the issues with their tests.
 package knownissue
 
 import "testing"

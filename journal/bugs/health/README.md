@@ -1,6 +1,6 @@
 # Bugs: false or missing statements of health, status, lists and the audit
 
-The open ones are in [known issues](../../../docs/known-issues.md). The second column has one Go test that the report names.
+The open ones are in [known issues](../../../README.md#known-issues). The second column has one Go test that the report names.
 
 | Report | Test |
 |---|---|

@@ -1,6 +1,6 @@
 # Bugs: rate limits and shares
 
-The open ones are in [known issues](../../../docs/known-issues.md). The second column has one Go test that the report names.
+The open ones are in [known issues](../../../README.md#known-issues). The second column has one Go test that the report names.
 
 | Report | Test |
 |---|---|
@@ -15,3 +15,4 @@ The open ones are in [known issues](../../../docs/known-issues.md). The second c
 | [`go test ./...` failed on 2 cores](overload-test-on-two-cores.md) | `TestClientsAtTheirLimitsDoNotDisturbALedger` |
 | [One client filled a hub's outbox through several neighbours](transit-share-multiplies-with-neighbours.md) | `TestMemberOfManyOwnersLeavesRoomForAnother` |
 | [A small mixed transaction erased its client's debt](mixed-transaction-erases-client-debt.md) | `TestExemptTransactionKeepsItsClientsDebt` |
+| [Any client could evade a link's rate limit by omitting the scope](unscoped-transaction-evades-rate-limit.md) | `TestUnscopedSendsDoNotEvadeTheRateLimitOfALink` |

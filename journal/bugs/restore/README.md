@@ -1,6 +1,6 @@
 # Bugs: recovery, rollback detection and restore
 
-The open ones are in [known issues](../../../docs/known-issues.md). The second column has one Go test that the report names.
+The open ones are in [known issues](../../../README.md#known-issues). The second column has one Go test that the report names.
 
 | Report | Test |
 |---|---|
@@ -78,3 +78,5 @@ The open ones are in [known issues](../../../docs/known-issues.md). The second c
 | [Copies that had run won the election against a newer surviving disk](started-copies-hide-survivor.md) | `TestCopiesThatHaveRunDoNotHideASurvivor` |
 | [A torn write of the log's last page could destroy synced records](torn-page-loses-synced-records.md) | `TestWriteThatDestroysItsPagesLosesNoSyncedRecord` |
 | [The permit of a restore that 635ed7f had applied reused IDs](unobserved-restore-reuses-ids.md) | `TestPermitOfAnUnobservedRestoreReusesNoID` |
+| [Nothing refused a needless restore on several hosts](needless-restore-on-several-hosts.md) | `TestNeedlessRestoreIsRefusedOnSeveralHosts` |
+| [Four leads in the storage layer](storage-leads.md) | `TestUnnamedDiskIsCheckedByItsContents` |

@@ -1,6 +1,6 @@
 # Bugs: producers, idempotency keys, the SDKs and the command line
 
-The open ones are in [known issues](../../../docs/known-issues.md). The second column has one Go test that the report names.
+The open ones are in [known issues](../../../README.md#known-issues). The second column has one Go test that the report names.
 
 | Report | Test |
 |---|---|
@@ -72,3 +72,11 @@ The open ones are in [known issues](../../../docs/known-issues.md). The second c
 | [A consumer's cursor was durable before its output](cursor-precedes-output.md) | `TestCursorIsNeverAheadOfItsOutput` |
 | [Numbers, empty lists and protocol names were misread in silence](input-is-misread.md) | `TestValueIsReadAsMeantOrRefused` |
 | [A worker that stopped during its join kept its partitions](stopped-worker-keeps-partitions.md) | `TestWorkerThatStopsDuringItsJoinLeaves` |
+| [65 closed channels made a batch refuse the open ones](closed-channels-refuse-open-ones.md) | `TestPermanentRefusalsOnManyChannelsFailNoOtherChannel` |
+| [The failed repeat of a saved key was reported as having no effect](failed-repeat-reports-no-effect.md) | `TestFailedRepeatOfAKeyedBatchReportsNoLineAsUnsaved` |
+| [A client at its share of keys could not repeat, commit or cancel](key-share-blocks-repeats.md) | `TestClientAtItsShareOfKeysCanRepeatAndCommit` |
+| [A worker lost its lease behind its own sends or its own handler](lease-waits-behind-data.md) | `TestInboxCallDoesNotWaitBehindARateLimitedCall` |
+| [Four leads on the order across restores and processes](order-across-restores-and-processes.md) | `TestRepeatedReconciliationKeepsALaterStopAfterAFailedRefresh` |
+| [The wait for a link's rate limit counted towards the timeout](rate-limit-wait-counts-towards-timeout.md) | `TestEarlierAnswerDoesNotShortenTheWaitForARateLimit` |
+| [A requeued transaction let a producer skip ordered messages](requeued-transaction-skips-ordered-messages.md) | `TestProducerKeepsOrderUnderSeededFaults` |
+| ["Retry later" was stored under a key for 24 hours](transient-refusal-stays-under-its-key.md) |  |

@@ -102,7 +102,7 @@ func listPages(t *testing.T) []string {
 	if err != nil || len(paths) == 0 {
 		t.Fatalf("docs/ has no pages: %v", err)
 	}
-	return append([]string{readmePage, "known-issues.md"}, paths...)
+	return append([]string{readmePage}, paths...)
 }
 
 // buildScript joins the blocks and applies the plan. An entry of the plan that matches nothing fails the test.
