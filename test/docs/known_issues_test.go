@@ -8,7 +8,7 @@ import (
 
 func TestReadmeListsExactlyTheKnownIssuesThatHaveATest(t *testing.T) {
 	readme, tested := readFile(t, repository, "README.md"), map[string]bool{}
-	for _, name := range listFiles(t, ".", "_test.go") {
+	for _, name := range listFiles(t, ".", ".go") {
 		for _, match := range regexp.MustCompile(`(?m)^func TestKnownIssue(\w+)`).FindAllStringSubmatch(readFile(t, repository, name), -1) {
 			if tested[match[1]] = true; !strings.Contains(readme, "`"+match[1]+"`") {
 				t.Errorf("%s has TestKnownIssue%s, which README.md does not list", name, match[1])
