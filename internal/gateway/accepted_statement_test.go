@@ -9,7 +9,7 @@ import (
 
 // checkStatementsAboutAlpha returns what a restarted alpha concludes from the statements that hub retains.
 func (f *fixture) checkStatementsAboutAlpha() *ir.Error {
-	return f.alpha.CheckWitnessedStatements(f.hub.ListWitnessedStatements(f.alpha.EncodeWitnessQuery()))
+	return f.alpha.CheckWitnessedStatements(hub, f.hub.ListWitnessedStatements(f.alpha.EncodeWitnessQuery()))
 }
 
 func TestAcceptedOutboxStartContradictsItsSenderUntilARestore(t *testing.T) {
@@ -31,7 +31,7 @@ func TestStreamEndsBeyondTheSavedMessagesContradictTheirSource(t *testing.T) {
 	for next, expected := range map[uint64]ir.Code{2: "", 3: ir.CodeRolledBack} {
 		end := ir.StreamEnd{Application: id.Application, Next: next}
 		ends := ir.StreamEnds{Source: alpha, Destination: hub, Incarnation: 1, Ends: []ir.StreamEnd{end}}
-		expectCode(t, f.alpha.CheckWitnessedStatements([][]byte{ends.Encode()}), expected)
+		expectCode(t, f.alpha.CheckWitnessedStatements(hub, [][]byte{ends.Encode()}), expected)
 	}
 }
 

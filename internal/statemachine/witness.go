@@ -28,8 +28,8 @@ type Witnessed interface {
 	// ListWitnessedStatements returns what the machine has accepted about the asking ledger and cannot prove by a
 	// transaction. Such a statement can keep a restarted ledger waiting, but cannot stop one.
 	ListWitnessedStatements(query []byte) (statements [][]byte)
-	// CheckWitnessedStatements fails if one of statements needs a block that is not applied.
-	CheckWitnessedStatements(statements [][]byte) *ir.Error
+	// CheckWitnessedStatements fails if one of the statements of witness needs a block that is not applied.
+	CheckWitnessedStatements(witness ir.LedgerID, statements [][]byte) *ir.Error
 	// OmitPendingEvidence returns an answer's transactions and statements without those that the blocks of
 	// ExtendAdmission may account for, so that a replica can check the rest without applying those blocks.
 	OmitPendingEvidence(transactions, statements [][]byte) (otherTransactions, otherStatements [][]byte)
@@ -43,9 +43,9 @@ type Witnessed interface {
 	// GetStoppingWitness returns the witness whose delivery has stopped the machine, or 0.
 	GetStoppingWitness() ir.LedgerID
 	// DismissEvidence returns the leader's transaction that ends such a stop, and makes the machine ignore the deliveries
-	// of witnesses for its past restarts, and those of statements that contradict it. It returns nil if the machine's
-	// rules have no such transaction.
-	DismissEvidence(witnesses []ir.LedgerID, statements [][]byte) (transaction []byte)
+	// of the witnesses in statements for its past restarts, and those of their statements that contradict it. It may
+	// change statements, and returns nil if the machine's rules have no such transaction.
+	DismissEvidence(statements map[ir.LedgerID][][]byte) (transaction []byte)
 	// IsStopped reports whether the machine has found that the ledger lost final blocks.
 	IsStopped() bool
 }

@@ -11,11 +11,6 @@ import (
 	"github.com/fallowmere/hopgate/protocol/optimistic"
 )
 
-// isAlphaServingWithin reports whether alpha serves at some time in the next timeout.
-func (n *pair) isAlphaServingWithin(timeout time.Duration) bool {
-	return n.World.RunUntil(func() bool { return n.GetGateway(alpha) != nil && !n.isAlphaStopped() }, timeout)
-}
-
 // stopsAfterDelayedBatch reports whether alpha stops if beta accepts its lost batch delay after the restart.
 func stopsAfterDelayedBatch(t *testing.T, protocol string, delay time.Duration) bool {
 	t.Helper()
@@ -66,15 +61,17 @@ func loseClaim(t *testing.T) (n *pair, disks backup, certified ir.Checkpoint) {
 	return n, disks, certified
 }
 
-func TestKnownIssueLowForgedClaimHidesALostClaim(t *testing.T) {
+func TestLowForgedClaimHidesNoLostClaim(t *testing.T) {
 	t.Parallel()
 	n, disks, certified := loseClaim(t)
 	n.powerOff(n.getAlphaProfile().KeySets[optimistic.RoleProposer].Members) // They would repeat the lost claims.
 	n.World.RunFor(7 * time.Second)
 	n.forgeClaimOf(certified.Height, n.getOverview(beta).Time)
-	n.restartFrom(disks)
-	knownissue.Expect(t, n.isAlphaServingWithin(time.Minute),
-		"a rolled-back ledger serves, because a forged claim has displaced that of a lost block")
+	n.requireDetectedRollback(disks)
+	n.skipWitness(alpha, beta)
+	n.callAlpha()
+	n.restartFrom(n.backUpAlpha()) // The skip has dismissed the displaced claim.
+	n.callAlpha()
 }
 
 // serveAfterLostClaim returns when a rolled-back alpha serves after a skip of beta, which runs again.
@@ -91,17 +88,40 @@ func serveAfterLostClaim(t *testing.T) *pair {
 	return n
 }
 
-func TestKnownIssueRevocationAfterASkipHidesALostClaim(t *testing.T) {
+func TestRevocationAfterASkipHidesNoLostClaim(t *testing.T) {
 	t.Parallel()
 	n := serveAfterLostClaim(t)
 	n.revokeProposers()
 	n.World.RunFor(10 * time.Second)
-	n.restartFrom(n.backUpAlpha())
-	knownissue.Expect(t, n.isAlphaServingWithin(time.Minute),
-		"a rolled-back ledger passes the check of a witness that has the claim of a lost block")
+	n.requireDetectedRollback(n.backUpAlpha())
 }
 
-func TestKnownIssueDismissalCoversTheSameBlockAtAnotherWitness(t *testing.T) {
+func TestClaimsAfterASkipHideNoLostClaim(t *testing.T) {
+	t.Parallel()
+	n := serveAfterLostClaim(t)
+	for range 60 { // The new blocks pass the heights of the lost ones.
+		n.saveMessage(alpha, "other")
+	}
+	n.World.RunFor(10 * time.Second)
+	n.requireDetectedRollback(n.backUpAlpha())
+}
+
+func TestDisplacedForgedClaimDoesNotDelayARestart(t *testing.T) {
+	t.Parallel()
+	for _, offset := range []ir.Duration{0, 1000 * ir.Minute} {
+		n := startPair(t, "optimistic")
+		n.World.RunFor(2 * time.Minute)
+		n.exchangeMessages()
+		n.forgeClaimAt(n.getOverview(beta).Time.Add(offset))
+		n.World.RunFor(10 * time.Second)
+		n.saveMessage(alpha, "displaces the forged claim")
+		n.World.RunFor(10 * time.Second)
+		n.restartFrom(n.backUpAlpha())
+		n.callAlpha()
+	}
+}
+
+func TestDismissalKeepsTheSameBlockAtAnotherWitness(t *testing.T) {
 	t.Parallel()
 	n := startTopology(t, `
 ledgers:
@@ -132,6 +152,6 @@ links: [{between: [alpha, beta], protocol: light_client}, {between: [alpha, gamm
 	n.skipAlphaWitnesses(beta)
 	n.callAlpha()
 	n.startAll(n.listReplicas(gamma))
-	knownissue.Expect(t, !n.World.RunUntil(n.isAlphaStopped, time.Minute),
-		"a ledger serves although a witness whose evidence was not dismissed has a batch of a lost block")
+	n.waitUntil("alpha stops", n.isAlphaStopped)
+	n.requireStop()
 }

@@ -40,7 +40,7 @@ type acceptedStatement struct {
 	// Incarnation is that of Ledger in the registry at AcceptedAt.
 	Incarnation ir.Incarnation `json:",omitzero"`
 	AcceptedAt  ir.Time
-	// Earlier is empty unless Origin is originDelivery.
+	// Earlier is empty unless Origin is originDelivery or, from rules version 5 on, originProtocol.
 	Earlier earlierDeliveries `json:",omitzero"`
 	// Claim is zero unless Origin is originProtocol.
 	Claim claimDetails `json:",omitzero"`
@@ -93,7 +93,9 @@ func (e *Evidence) retainStatement(retained *acceptedStatements, verified *Trans
 		previous.Claim.MaxTime = added.Claim.MaxTime
 	}
 	if added.Height >= previous.Height || now.Sub(previous.AcceptedAt) > maxStatementDisorder {
-		added.Earlier = previous.extendEarlierDeliveries(&added)
+		if added.Origin == originDelivery || added.Origin == originProtocol && e.block.HasRulesV5() {
+			added.Earlier = previous.extendEarlierDeliveries(&added)
+		}
 		*previous = added
 	}
 }
@@ -179,18 +181,25 @@ func (e *Evidence) ListWitnessedStatements(encodedQuery []byte) (statements [][]
 		if !e.isStatementObsolete(accepted) {
 			statements = append(statements, accepted.Statement)
 		}
+		if accepted.Origin == originProtocol {
+			statements = append(statements, e.listEarlierClaims(accepted)...)
+		}
 	}
 	return statements
 }
 
 // CheckWitnessedStatements implements statemachine.Witnessed.
-func (e *Evidence) CheckWitnessedStatements(statements [][]byte) *ir.Error {
-	for _, encoded := range statements {
+func (e *Evidence) CheckWitnessedStatements(witness ir.LedgerID, statements [][]byte) *ir.Error {
+	for _, element := range statements {
+		encoded, claim := splitStatement(element)
 		statement, err := ir.DecodeStatement(encoded)
 		if err != nil {
 			return ir.AsError(err, ir.CodeMalformed)
 		}
-		if missing := e.describeMissingBlock(statement); missing != "" && !e.isDismissed(encoded) {
+		if checkpoint, _ := statement.(ir.Checkpoint); claim != nil && !e.isInOutage(claim, checkpoint) {
+			continue
+		}
+		if missing := e.describeMissingBlock(statement); missing != "" && !e.isDismissed(witness, encoded) {
 			return ir.Errorf(ir.CodeRolledBack, "%s lacks the block %s", e.block.Ledger.Name, missing)
 		}
 	}

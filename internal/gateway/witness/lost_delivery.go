@@ -2,6 +2,7 @@ package witness
 
 import (
 	"crypto/sha256"
+	"maps"
 	"math/bits"
 	"slices"
 
@@ -32,7 +33,7 @@ const (
 	maxDismissedCount = 128
 )
 
-// earlierDeliveries has the encoded deliveries of a link that may be the last of a lost history, whose successors would
+// earlierDeliveries has the encoded deliveries or claims of a link that may be the last of a lost history, whose successors would
 // otherwise replace them before the sender asks.
 type earlierDeliveries struct {
 	// BeforeGaps precede a gap in the checkpoints' times.
@@ -54,7 +55,15 @@ type dismissedEvidence struct {
 	StatementHashes []ir.Hash `json:",omitzero"`
 }
 
+func (d *earlierDeliveries) listAll() [][]byte {
+	return slices.Concat(d.BeforeGaps, d.BeforeOutages, slices.Concat(d.BeforeLongOutages[:]...))
+}
+
+// encodeDelivery returns s as an element of earlierDeliveries.
 func (s *acceptedStatement) encodeDelivery() []byte {
+	if s.Origin == originProtocol {
+		return s.encodeEarlierClaim()
+	}
 	return wire.AppendBytes(wire.AppendUint(nil, s.AcceptedAt), s.Statement)
 }
 
@@ -62,7 +71,6 @@ func (s *acceptedStatement) encodeDelivery() []byte {
 func (s *acceptedStatement) extendEarlierDeliveries(next *acceptedStatement) earlierDeliveries {
 	earlier := s.Earlier
 	switch gap := next.AcceptedAt.Sub(s.AcceptedAt); {
-	case s.Origin != originDelivery:
 	case gap >= 2*minGapDuration:
 		class := &earlier.BeforeLongOutages[min(bits.Len64(uint64(gap/(4*minGapDuration))), longOutageClassCount-1)]
 		*class = collections.AppendBounded(*class, s.encodeDelivery(), maxEarlierDeliveryCount)
@@ -83,8 +91,7 @@ func (e *Evidence) ListWitnessedDeliveries(encodedQuery []byte) (deliveries [][]
 		if accepted.Origin == originDelivery {
 			profile := e.block.Registry.GetProfile(accepted.Link)
 			hasLinkSigners := profile == nil || len(profile.KeySets) > 0
-			for _, encoded := range slices.Concat([][]byte{accepted.encodeDelivery()}, accepted.Earlier.BeforeGaps,
-				accepted.Earlier.BeforeOutages, slices.Concat(accepted.Earlier.BeforeLongOutages[:]...)) {
+			for _, encoded := range slices.Insert(accepted.Earlier.listAll(), 0, accepted.encodeDelivery()) {
 				deliveries = append(deliveries, wire.AppendBool(slices.Clip(encoded), hasLinkSigners))
 			}
 		}
@@ -101,7 +108,7 @@ func (e *Evidence) isLostDelivery(witness ir.LedgerID, checkpoint ir.Checkpoint,
 			restart.Time > dismissedAt && restart.Time >= minRestartTime
 	}
 	return e.needsEvidence(witness) && slices.ContainsFunc(e.restore.ListRestarts(), isInOutage) &&
-		e.describeMissingBlock(checkpoint) != "" && !e.isDismissed(checkpoint.Encode())
+		e.describeMissingBlock(checkpoint) != "" && !e.isDismissed(witness, checkpoint.Encode())
 }
 
 // needsEvidence reports whether a lost delivery of witness would be recorded. A ledger that deliveries have stopped keeps
@@ -153,8 +160,15 @@ func (e *Evidence) GetStoppingWitness() ir.LedgerID {
 	return e.state.Rollbacks[0].Witness
 }
 
-func (e *Evidence) isDismissed(statement []byte) bool {
-	return slices.Contains(e.state.Dismissed.StatementHashes, sha256.Sum256(statement))
+// isDismissed also accepts a dismissal from before rules version 5, which applies to statement at every witness.
+func (e *Evidence) isDismissed(witness ir.LedgerID, statement []byte) bool {
+	return slices.Contains(e.state.Dismissed.StatementHashes, sha256.Sum256(statement)) ||
+		slices.Contains(e.state.Dismissed.StatementHashes, hashWitnessStatement(witness, statement))
+}
+
+// hashWitnessStatement returns the element of ir.EvidenceDismissal.StatementHashes that stands for statement at witness.
+func hashWitnessStatement(witness ir.LedgerID, statement []byte) ir.Hash {
+	return sha256.Sum256(append(wire.AppendUint([]byte("statement of witness "), witness), statement...))
 }
 
 // hashWitness returns the element of ir.EvidenceDismissal.StatementHashes that stands for all deliveries of witness.
@@ -163,22 +177,25 @@ func hashWitness(witness ir.LedgerID) ir.Hash {
 }
 
 // DismissEvidence implements statemachine.Witnessed.
-func (e *Evidence) DismissEvidence(witnesses []ir.LedgerID, statements [][]byte) []byte {
+func (e *Evidence) DismissEvidence(statements map[ir.LedgerID][][]byte) []byte {
 	if !e.block.HasRulesV3() {
 		return nil
 	}
-	if e.GetStoppingWitness() != 0 {
-		witnesses = slices.Compact(append(slices.Clip(witnesses), e.GetStoppingWitness()))
-		statements = append(slices.Clip(statements), e.state.Rollbacks[0].Checkpoint.Encode())
+	if witness := e.GetStoppingWitness(); witness != 0 {
+		statements[witness] = append(slices.Clip(statements[witness]), e.state.Rollbacks[0].Checkpoint.Encode())
 	}
 	var hashes []ir.Hash
-	for _, witness := range witnesses {
+	for _, witness := range slices.Sorted(maps.Keys(statements)) {
 		hashes = append(hashes, hashWitness(witness))
-	}
-	for _, encoded := range statements {
-		hash := sha256.Sum256(encoded)
-		if e.CheckWitnessedStatements([][]byte{encoded}) != nil && !slices.Contains(hashes, hash) {
-			hashes = append(hashes, hash)
+		for _, element := range statements[witness] {
+			encoded, _ := splitStatement(element)
+			hash := sha256.Sum256(encoded)
+			if e.block.HasRulesV5() {
+				hash = hashWitnessStatement(witness, encoded)
+			}
+			if e.CheckWitnessedStatements(witness, [][]byte{element}) != nil && !slices.Contains(hashes, hash) {
+				hashes = append(hashes, hash)
+			}
 		}
 	}
 	return (&ir.EvidenceDismissal{StatementHashes: hashes}).Encode()

@@ -27,7 +27,8 @@ func (e *Evidence) OmitPendingEvidence(transactions, statements [][]byte) (_, _ 
 		certified, isCheckpoint := decoded.(*ir.CheckpointTransaction)
 		return isCheckpoint && e.isPending(certified.Checkpoint)
 	}
-	mayBePending := func(encoded []byte) bool {
+	mayBePending := func(element []byte) bool {
+		encoded, _ := splitStatement(element)
 		decoded, err := ir.DecodeStatement(encoded)
 		if checkpoint, isCheckpoint := decoded.(ir.Checkpoint); isCheckpoint {
 			return e.isPending(checkpoint)

@@ -33,7 +33,7 @@ func (p *Poll) offerTransactions(witness *polledWitness, transactions [][]byte) 
 	if witness.pendingCount > 0 {
 		witness.refusal = nil // A transaction may be refused only because a pending one is not final yet.
 	} else if witness.refusal == nil {
-		witness.refusal = cmp.Or(p.machine.CheckWitnessAnswer(transactions), p.checkStatements(witness.report))
+		witness.refusal = cmp.Or(p.machine.CheckWitnessAnswer(transactions), p.checkStatements(witness))
 		if witness == p.witnesses[0] {
 			witness.refusal = cmp.Or(witness.refusal, p.checkTermIncarnation())
 		}
@@ -54,8 +54,8 @@ func (p *Poll) reportLostDelivery(witness *polledWitness) {
 }
 
 // checkStatements reports a missing block only once the blocks of earlier terms are applied.
-func (p *Poll) checkStatements(report *witnessReport) *ir.Error {
-	err := p.machine.CheckWitnessedStatements(report.statements)
+func (p *Poll) checkStatements(witness *polledWitness) *ir.Error {
+	err := p.machine.CheckWitnessedStatements(witness.Ledger, witness.report.statements)
 	if err != nil && p.parts.Applied.Index < p.parts.Node.GetTermStartIndex() {
 		return ir.Errorf(ir.CodeUnavailable, "the log is applied up to index %d of %d",
 			p.parts.Applied.Index, p.parts.Node.GetTermStartIndex())

@@ -125,7 +125,7 @@ func (w *Disk) handleAnswer(witness *polledWitness, report *witnessReport, trans
 	w.poll.checkTime(witness)
 	witness.checkedIncarnation, _ = w.parts.GetIncarnations()
 	transactions, statements := w.machine.OmitPendingEvidence(transactions, report.statements)
-	witness.refusal = cmp.Or(w.machine.CheckWitnessAnswer(transactions), w.machine.CheckWitnessedStatements(statements))
+	witness.refusal = cmp.Or(w.machine.CheckWitnessAnswer(transactions), w.machine.CheckWitnessedStatements(witness.Ledger, statements))
 	if witness.isConfirmed = witness.refusal == nil; witness.isConfirmed && !report.isStopped {
 		w.poll.wait.progress.merge(report.progress, stageServing)
 	}

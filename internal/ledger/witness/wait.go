@@ -193,14 +193,13 @@ func (p *Poll) advanceWait(witness *polledWitness) {
 
 // dismissEvidence records that the operator has declared forged what witnesses have against this ledger.
 func (p *Poll) dismissEvidence(witnesses ...*polledWitness) {
-	var ids []ir.LedgerID
-	var statements [][]byte
+	statements := map[ir.LedgerID][][]byte{}
 	for _, witness := range witnesses {
 		if witness != nil && witness.report != nil {
-			ids, statements = append(ids, witness.Ledger), append(statements, witness.report.statements...)
+			statements[witness.Ledger] = witness.report.statements
 		}
 	}
-	p.leader.Include(p.machine.DismissEvidence(ids, statements), nil)
+	p.leader.Include(p.machine.DismissEvidence(statements), nil)
 }
 
 // ListBlockers returns the other ledgers for which a restarted leader waits, and its own while its clocks are not synchronized.
