@@ -88,10 +88,14 @@ type modelServer struct {
 	stalls []float64
 	// maxPause, unless 0, makes each queue work in bursts, as the processes of a saturated machine do.
 	maxPause ir.Duration
-	queues   []Queue
+	// commitsInBursts makes the server a disk with group commit: all entries of a write leave when it ends.
+	commitsInBursts bool
+	queues          []Queue
 
 	waiting  []modelEntry
 	servedAt ir.Time
+	// writeCost is that of the entries in the current write, and writtenCost the part that is done.
+	writeCost, writtenCost float64
 }
 
 type modelService struct {
@@ -219,6 +223,9 @@ func (m *model) submitTransaction(source *modelSource, client *modelClient, now 
 func (m *model) serveEntries(server *modelServer, now ir.Time) {
 	second := getSecond(now)
 	budget := server.getCapacity(second) * toSeconds(modelStep) * (1 + 0.1*math.Sin(second) + 0.2*(m.random.Float64()-0.5))
+	if server.commitsInBursts {
+		budget = server.advanceWrite(budget)
+	}
 	for budget > 0 && len(server.waiting) > 0 {
 		head := &server.waiting[0]
 		cost := min(head.cost, budget)
@@ -227,6 +234,19 @@ func (m *model) serveEntries(server *modelServer, now ir.Time) {
 			server.waiting = server.waiting[1:]
 		}
 	}
+}
+
+// advanceWrite adds budget to the current write, and returns the write's cost if it has ended.
+func (s *modelServer) advanceWrite(budget float64) (committedCost float64) {
+	if s.writeCost == 0 {
+		for _, entry := range s.waiting {
+			s.writeCost += entry.cost
+		}
+	}
+	if s.writtenCost += budget; s.writtenCost >= s.writeCost {
+		committedCost, s.writeCost, s.writtenCost = s.writeCost, 0, 0
+	}
+	return committedCost
 }
 
 // measureQueues samples each queue twice per second, with up to 300 ms of scheduling delay.

@@ -93,6 +93,15 @@ func (o observation) addRefusal(code ir.Code, age time.Duration) {
 	o.Ledgers["B"] = ledger
 }
 
+// addRepeats makes submitter repeat ratePerSecond batches at B for 10 s.
+func (o observation) addRepeats(submitter string, ratePerSecond uint64) {
+	o.editProcess("B-r1", func(p *health.ProcessObservation) {
+		p.Refusals = []probe.RefusalBurst{{
+			Submitter: probe.Submitter{Name: submitter}, Code: ir.CodeDuplicateBatch, Count: 10 * ratePerSecond, FirstAge: 10 * time.Second,
+		}}
+	})
+}
+
 func (o observation) stallDisks(names ...string) {
 	for _, name := range names {
 		o.editProcess(name, func(p *health.ProcessObservation) { p.Replica.OldestDiskJobAge = time.Minute })
@@ -184,6 +193,11 @@ func TestDiagnose(t *testing.T) {
 				p.Refusals = []probe.RefusalBurst{{Code: ir.CodeDuplicateBatch, Count: 5000, FirstAge: time.Second}}
 			})
 		}, nil},
+		{"a relayer that loses the race for every batch", func(o observation) { o.addRepeats("relayer-1", 30) }, nil},
+		{"a relayer that repeats more batches than its links have", func(o observation) { o.addRepeats("relayer-1", 100) },
+			[]string{"degraded evidence B: repeated_batches"}},
+		{"repeats of a process that relays nothing", func(o observation) { o.addRepeats("A-r1", 30) },
+			[]string{"degraded evidence B: repeated_batches"}},
 		{"evidence under revoked keys is no forgery", func(o observation) {
 			o.addRefusal(ir.CodeInactiveProfile, 0)
 		}, nil},

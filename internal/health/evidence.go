@@ -48,7 +48,7 @@ func (d *diagnosis) diagnoseEvidence(receiver *registry.Ledger) (findings []Find
 			case IsForgery(burst.Code) && burst.LastAge < d.Window:
 				forgedSubmissions = append(forgedSubmissions, burst)
 			case burst.Code == ir.CodeDuplicateBatch && burst.LastAge < probe.BurstGap &&
-				duration > maxRepeatDuration && rate > maxRepeatsPerSecond:
+				duration > maxRepeatDuration && rate > maxRepeatsPerSecond+d.getRacingRate(burst.Submitter, receiver):
 				problem := newProblem(CauseRepeatedBatches, "%s submits %.0f batches per second that %s has already "+
 					"accepted; they are dropped and only cost CPU", burst.Name, rate, receiver.Name)
 				addFinding(d.Time.Add(-burst.FirstAge), d.addSubmitterRemedy(burst.Submitter, problem))
@@ -81,6 +81,19 @@ func (d *diagnosis) diagnoseEvidence(receiver *registry.Ledger) (findings []Find
 		}
 	}
 	return findings
+}
+
+// getRacingRate returns the batches per second that submitter can lose to the other relayers of its links into receiver.
+// A link's primary and standby both deliver for a minute after repeated takeovers, and a link has a batch per block.
+func (d *diagnosis) getRacingRate(submitter probe.Submitter, receiver *registry.Ledger) (rate float64) {
+	for _, sender := range d.Registry.Records().Ledgers {
+		for _, profile := range d.Registry.GetOutbound(sender.ID) {
+			if profile.To.ID == receiver.ID && !submitter.IsClient && slices.Contains(profile.GetRelayers(), submitter.Name) {
+				rate += 1 / cmp.Or(sender.BlockInterval, registry.DefaultBlockInterval).Std().Seconds()
+			}
+		}
+	}
+	return rate
 }
 
 func (d *diagnosis) describeForgeries(
