@@ -49,6 +49,9 @@ type Auditor struct {
 	// detailPool holds zeroed arrays for page.details.
 	detailPool sync.Pool
 	afterCut   bool
+	// latestTime is that of the latest block of any ledger.
+	latestTime     ir.Time
+	heldViolations []heldViolation
 	// undecided and unsettled count messages that a client reported saved.
 	undecided, unsettled uint64
 	report               Report
@@ -63,6 +66,11 @@ type ledgerLog struct {
 	// gapCount counts runs of missing blocks. No missing block is later than gapEnd.
 	gapCount int
 	gapEnd   ir.Time
+	// discontinuityCount counts the gaps and the restores.
+	discontinuityCount int
+	restores           restoreHistory
+	// lastRestore is from RecordRestore, and has no start.
+	lastRestore lostInterval
 	// claimTimes has this ledger's block time of each claim that is not accepted yet, and windowStarts
 	// those of the accepted ones.
 	claimTimes   map[event.Claim]ir.Time
@@ -93,6 +101,7 @@ func (a *Auditor) StartLog(ledger ir.LedgerID, after uint64, now ir.Time) {
 	if after > 0 {
 		log := a.getLog(ledger)
 		log.next, log.offset, log.startTime = after%ir.IncarnationSpan+1, after-after%ir.IncarnationSpan, now
+		log.restores.incarnation = ir.Incarnation(after / ir.IncarnationSpan)
 	}
 }
 
@@ -109,6 +118,7 @@ func (a *Auditor) SkipLog(ledger ir.LedgerID) { a.getLog(ledger).gapEnd = ir.Nev
 func (a *Auditor) recordGap(ledger ir.LedgerID, gap Gap, end ir.Time) {
 	log := a.getLog(ledger)
 	log.gapCount++
+	log.discontinuityCount++
 	log.gapEnd = max(log.gapEnd, end)
 	gap.Ledger = a.registry.GetLedgerName(ledger)
 	a.report.GapCount++
@@ -151,9 +161,15 @@ func (a *Auditor) RecordBlock(ledger ir.LedgerID, block *event.Block) {
 		if log.next > 1 {
 			a.recordGap(ledger, Gap{First: log.offset + log.next, Last: offset, Reason: "restored"}, block.Time)
 		}
-		log.offset = offset
+		log.offset, log.restores = offset, restoreHistory{hasReadLostBlocks: log.next > 1}
+	}
+	if a.latestTime = max(a.latestTime, block.Time); log.offset > 0 {
+		log.trackRestores(block)
 	}
 	if position < log.next {
+		if log.restores.hasReadLostBlocks && block.Height > log.offset {
+			log.gapEnd = max(log.gapEnd, block.Time)
+		}
 		return
 	}
 	if position > log.next {
@@ -204,7 +220,7 @@ func (a *Auditor) recordEvent(ledger ir.LedgerID, time ir.Time, e *event.Event) 
 	case event.Decided:
 		a.recordDecided(m, time, e)
 	case event.Settled:
-		a.recordSettled(m, e.Verdict)
+		a.recordSettled(m, time, e.Verdict)
 	case event.OutcomeUnknown:
 		m.flags |= flagUnknown
 	case event.Resolved:
@@ -223,7 +239,8 @@ func (a *Auditor) recordSaved(m message, time ir.Time, e *event.Event) {
 		a.addViolation(RuleSequenceNotDense, m.id, "the source saved this sequence twice")
 		return
 	}
-	if e.ID.Sequence != max(s.lastSaved+1, s.advancedTo) && !afterGap && (s.lastSaved > 0 || log.startTime == 0) {
+	// The backup of a restore may lack the stream, which then has no Advanced event.
+	if e.ID.Sequence != max(s.lastSaved+1, s.advancedTo, log.restores.incarnation.GetOffset()+1) && !afterGap && (s.lastSaved > 0 || log.startTime == 0) {
 		a.addViolation(RuleSequenceNotDense, m.id, "the source's previous sequence is %d", s.lastSaved)
 	}
 	if afterGap {
@@ -232,6 +249,9 @@ func (a *Auditor) recordSaved(m message, time ir.Time, e *event.Event) {
 	}
 	if s.lastSaved == 0 {
 		s.firstSaved = e.ID.Sequence
+	}
+	if getSequenceIncarnation(s.lastSaved) != getSequenceIncarnation(e.ID.Sequence) {
+		s.incarnationEnds = append(s.incarnationEnds, s.lastSaved)
 	}
 	s.lastSaved = e.ID.Sequence
 	a.report.Saved++
@@ -304,12 +324,15 @@ func (a *Auditor) recordDecided(m message, time ir.Time, e *event.Event) {
 	}
 }
 
-func (a *Auditor) recordSettled(m message, verdict ir.Verdict) {
+func (a *Auditor) recordSettled(m message, time ir.Time, verdict ir.Verdict) {
 	if m.has(flagSettled) {
 		a.addViolation(RuleSettledTwice, m.id, "the source called the outcome callback again, with %s", verdict)
 		return
 	}
 	a.report.Settled++
+	if m.has(flagHasDetail) {
+		a.getDetail(m).settledAt = time
+	}
 	a.compareVerdict(m, verdict, "the source")
 	if m.has(flagReported) {
 		a.unsettled--

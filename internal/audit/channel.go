@@ -64,15 +64,15 @@ func (a *Auditor) recordChannelSend(m message, send *Send) {
 func (a *Auditor) recordChannelSave(m message, description *event.Message, log *ledgerLog) {
 	c := m.stream.getChannel(description.Sender, description.Channel)
 	sequence := description.ChannelSequence
-	mayJump := c.sourceGapCount != log.gapCount || c.lastSaved == 0 && log.startTime != 0
-	isRestart := sequence == 1 && (c.sourceGapCount != log.gapCount || a.isChannelIdle(m.id.Stream, c))
+	mayJump := c.sourceGapCount != log.discontinuityCount || c.lastSaved == 0 && log.startTime != 0
+	isRestart := sequence == 1 && (c.sourceGapCount != log.discontinuityCount || a.isChannelIdle(m.id.Stream, c))
 	if sequence <= c.lastSaved && !isRestart || sequence > c.lastSaved+1 && !mayJump {
 		a.addViolation(RuleSavedOutOfOrder, m.id, "it has sequence %d on channel %q, after %d", sequence, description.Channel, c.lastSaved)
 	}
 	if c.lastSaved == 0 {
 		c.firstSaved, c.firstSavedSequence, c.firstSavedAt = sequence, m.id.Sequence, a.getDetail(m).savedAt
 	}
-	c.lastSaved, c.lastSavedSequence, c.isDeleted, c.sourceGapCount = sequence, m.id.Sequence, false, log.gapCount
+	c.lastSaved, c.lastSavedSequence, c.isDeleted, c.sourceGapCount = sequence, m.id.Sequence, false, log.discontinuityCount
 }
 
 // isChannelIdle reports whether the source's log so far lets the channel's next message have no predecessor.
@@ -98,14 +98,14 @@ func (a *Auditor) recordChannelDecision(m message, e *event.Event) {
 				last.sequence, name)
 		}
 		c.addFailure(entry, e.Verdict)
-		c.failureGapCount = log.gapCount
+		c.failureGapCount = log.discontinuityCount
 		return
 	}
 	// recordChannelSave checks that the channel may start again. A gap in the log can hide that it did.
-	if entry.channelSequence == 1 || c.failureGapCount != log.gapCount {
+	if entry.channelSequence == 1 || c.failureGapCount != log.discontinuityCount {
 		c.forgetFailuresBefore(entry.sequence)
 	}
-	mayJump := entry.channelSequence == 1 || last.sequence == 0 || c.destinationGapCount != log.gapCount
+	mayJump := entry.channelSequence == 1 || last.sequence == 0 || c.destinationGapCount != log.discontinuityCount
 	if c.hasFailureBefore(entry.sequence) {
 		a.addViolation(RuleExecutedAfterFailure, m.id, "it executed after message %d of channel %q failed",
 			c.lowestFailed, name)
@@ -116,7 +116,7 @@ func (a *Auditor) recordChannelDecision(m message, e *event.Event) {
 	if last.sequence == 0 {
 		c.firstExecuted = entry
 	}
-	c.lastExecuted, c.destinationGapCount = entry, log.gapCount
+	c.lastExecuted, c.destinationGapCount = entry, log.discontinuityCount
 }
 
 func (c *channel) hasFailureBefore(sequence uint64) bool {
@@ -151,14 +151,16 @@ func (a *Auditor) finishChannel(key ir.Stream, name string, c *channel) {
 		}
 		covered = channelEntry{channelSequence: c.firstSaved, sequence: c.firstSavedSequence}
 	}
-	if first := c.firstExecuted; first.sequence > covered.sequence && first.channelSequence > covered.channelSequence {
+	if first := c.firstExecuted; first.sequence > covered.sequence && first.channelSequence > covered.channelSequence &&
+		!a.mayFollowLostMessage(c, ir.MessageID{Stream: key, Sequence: first.sequence}) {
 		a.addViolation(RuleExecutedOutOfOrder, ir.MessageID{Stream: key, Sequence: first.sequence},
 			"sequence %d of channel %q executed before %d", first.channelSequence, name, covered.channelSequence)
 	}
 	closure := c.unexplainedClosure
 	isStartCovered := covered.channelSequence == 1 && closure.sequence >= covered.sequence
 	followsExecution := c.firstExecuted.sequence != 0 && closure.sequence > c.firstExecuted.sequence
-	if closure.sequence != 0 && (isStartCovered || followsExecution) {
+	if closure.sequence != 0 && (isStartCovered || followsExecution) &&
+		!a.mayFollowLostMessage(c, ir.MessageID{Stream: key, Sequence: closure.sequence}) {
 		a.addViolation(RuleClosedWithoutFailure, ir.MessageID{Stream: key, Sequence: closure.sequence},
 			"no message before sequence %d of channel %q had failed", closure.channelSequence, name)
 	}

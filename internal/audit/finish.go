@@ -30,13 +30,16 @@ type finisher struct {
 	expectation Expectation
 	// incomplete lists, per message, the journeys in Auditor.journeys that lack an event.
 	incomplete map[ir.MessageID][]uint64
-	// unverifiable is set while the current message lacks an event that may be in a gap.
+	// isResent has the messages with a held violation that a restore explains.
+	isResent map[ir.MessageID]bool
+	// unverifiable is set while the current message lacks an event that may be in a gap or a lost block.
 	unverifiable bool
 }
 
 // Finish checks for missing events and returns the report. The Auditor must not be used afterwards.
 func (a *Auditor) Finish(expectation Expectation) *Report {
-	f := &finisher{Auditor: a, expectation: expectation, incomplete: map[ir.MessageID][]uint64{}}
+	f := &finisher{Auditor: a, expectation: expectation, incomplete: map[ir.MessageID][]uint64{}, isResent: map[ir.MessageID]bool{}}
+	f.finishRestores()
 	for key, j := range a.journeys {
 		if j.positions&(j.positions+1) != 0 {
 			f.incomplete[key.id] = append(f.incomplete[key.id], key.number)
@@ -82,7 +85,7 @@ func (f *finisher) finishMessage(m message) {
 		f.report.Earlier++
 		return
 	}
-	f.unverifiable = m.has(flagClaimUnread)
+	f.unverifiable = m.has(flagClaimUnread) || f.isResent[m.id]
 	if !m.has(flagSaved) {
 		f.finishUnsaved(m)
 	} else {
@@ -124,6 +127,8 @@ func (f *finisher) finishUnsaved(m message) {
 	switch {
 	case m.stream.sourceGapCount != f.getLog(m.id.Source).gapCount || m.id.Sequence < m.stream.firstAfterGap:
 		f.unverifiable = true
+	case f.isSaveLost(m):
+		f.addViolation(RuleLostInRestore, m.id, "the restore of %s has lost its send", f.registry.GetLedgerName(m.id.Source))
 	case m.has(flagReported):
 		f.addViolation(RuleReportedNotSaved, m.id, "a client was told that it is saved, and the source's log has no Saved event")
 	case m.has(flagAfterCut):
@@ -162,6 +167,8 @@ func (f *finisher) finishOutcome(m message, savedAt ir.Time) {
 			f.report.Unacknowledged++
 		}
 	case f.mayBeMissing(m.id.Destination, savedAt):
+	case m.has(flagSettled|flagObserved) && !m.has(flagAfterCut) && f.isDecisionLost(m):
+		f.addViolation(RuleLostInRestore, m.id, "the restore of %s has lost its decision, %s", f.registry.GetLedgerName(m.id.Destination), m.verdict)
 	case m.has(flagSettled|flagObserved) && !m.has(flagAfterCut):
 		f.addViolation(RuleOutcomeWithoutDecision, m.id, "the source or a client has the verdict %s, and the destination's log has no Decided event", m.verdict)
 	case expectation != ExpectNothing:
@@ -181,6 +188,8 @@ func (f *finisher) finishJourney(m message, number uint64, j *journey) {
 		ledger := f.paths[j.pathIndex].ledgers[position]
 		switch {
 		case j.hasPosition(position) || m.has(flagAfterCut):
+		case f.mayBeLost(ledger, max(since, f.expandTime(m.saveTime)), j.getArrivalTime(position)):
+			f.unverifiable = true
 		case position == 0:
 			// The Saved event was read, so the attempt cannot be in the skipped start of the log.
 			if f.getLog(ledger).gapCount > 0 {

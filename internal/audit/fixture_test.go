@@ -62,6 +62,8 @@ type scenario struct {
 	entries      []*entry
 	sends        []*audit.Send
 	observations []*audit.Observation
+	// restoredAt has the time from which the blocks of a restored ledger are of its next incarnation.
+	restoredAt map[ir.LedgerID]ir.Time
 }
 
 // newScenario returns messageCount settled four-hop messages on one ordered channel.
@@ -190,6 +192,11 @@ func (s *scenario) feed(auditor *audit.Auditor, seed uint64) {
 	}
 	for _, e := range s.entries {
 		block := &event.Block{Index: uint64(len(queues[e.ledger]) + 1), Time: e.time, Events: []event.Event{e.Event}}
+		if restoredAt, isRestored := s.restoredAt[e.ledger]; isRestored {
+			if block.Index += ir.IncarnationSpan; e.time >= restoredAt {
+				block.Height = block.Index
+			}
+		}
 		queues[e.ledger] = append(queues[e.ledger], func() {
 			if !e.pruned {
 				auditor.RecordBlock(e.ledger, block)

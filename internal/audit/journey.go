@@ -106,19 +106,27 @@ func (a *Auditor) recordStep(m message, ledger ir.LedgerID, time ir.Time, e *eve
 	if position > 0 && int(e.HopCount) != position {
 		a.addViolation(RuleHopCount, m.id, "attempt %d has %d receipts at %s, expected %d", attempt.Number, e.HopCount, a.registry.GetLedgerName(ledger), position)
 	}
-	j := a.getJourney(m, attempt.Number)
-	if j == nil || j.pathIndex == pathIndex && j.hasPosition(position) {
-		rule := RuleAttemptRepeated
-		if e.Kind == event.Forwarded {
-			rule = RuleDuplicateForward
+	j, restores := a.getJourney(m, attempt.Number), &a.getLog(ledger).restores
+	isRepeat := j == nil || j.pathIndex == pathIndex && j.hasPosition(position)
+	held := heldViolation{attempt: attemptKey{id: m.id, number: attempt.Number}, ledgers: path.ledgers[:position], receivedAt: time}
+	if restores.hasReadLostBlocks {
+		held.ledgers = path.ledgers[:position+1]
+	}
+	if len(restores.intervals) > 0 && position < hopCount && (!isRepeat || restores.hasReadLostBlocks) {
+		m.flags |= flagSentAfterRestore
+	}
+	if isRepeat {
+		if held.rule = RuleAttemptRepeated; e.Kind == event.Forwarded {
+			held.rule = RuleDuplicateForward
 		}
-		a.addViolation(rule, m.id, "%s logged attempt %d twice", a.registry.GetLedgerName(ledger), attempt.Number)
+		a.holdViolation(held, "%s logged attempt %d twice", a.registry.GetLedgerName(ledger), attempt.Number)
 		return
 	}
 	if j.positions == 0 {
 		j.pathIndex, j.kind = pathIndex, attempt.Kind
 	} else if j.pathIndex != pathIndex || j.kind != attempt.Kind {
-		a.addViolation(RuleUnknownAttempt, m.id, "%s has another path or kind for attempt %d than a different ledger", a.registry.GetLedgerName(ledger), attempt.Number)
+		held.rule, held.ledgers = RuleUnknownAttempt, path.ledgers[:1]
+		a.holdViolation(held, "%s has another path or kind for attempt %d than a different ledger", a.registry.GetLedgerName(ledger), attempt.Number)
 		return
 	}
 	if j.positions == 0 || position == 0 {
@@ -139,9 +147,11 @@ func (a *Auditor) recordStep(m message, ledger ir.LedgerID, time ir.Time, e *eve
 
 func (a *Auditor) compareHop(m message, attempt *event.Attempt, path *pathRecord, hop int, sent, received hopEnd) {
 	if sent.chain != received.chain {
-		a.addViolation(RuleBrokenChain, m.id, "hop %d of attempt %d, %s, left with chain %x and arrived with %x", hop+1, attempt.Number, a.registry.FormatLink(attempt.Path[hop]), sent.chain, received.chain)
-	}
-	if path.windows[hop] > 0 {
+		held := heldViolation{
+			rule: RuleBrokenChain, attempt: attemptKey{id: m.id, number: attempt.Number}, ledgers: path.ledgers[:hop+1], receivedAt: received.time,
+		}
+		a.holdViolation(held, "hop %d of attempt %d, %s, left with chain %x and arrived with %x", hop+1, attempt.Number, a.registry.FormatLink(attempt.Path[hop]), sent.chain, received.chain)
+	} else if path.windows[hop] > 0 {
 		a.checkWindow(m, attempt, path, hop, sent.time, received.time)
 	}
 }

@@ -28,6 +28,12 @@ type Gap struct {
 	Reason string `json:"reason"`
 }
 
+// Restore is the start of an incarnation, before which a log may lack blocks.
+type Restore struct {
+	Ledger      string         `json:"ledger"`
+	Incarnation ir.Incarnation `json:"incarnation"`
+}
+
 // Report is the result of an audit.
 type Report struct {
 	Violations          uint64             `json:"violations"`
@@ -50,10 +56,11 @@ type Report struct {
 	Unacknowledged uint64 `json:"unacknowledged"`
 	// Earlier counts the ignored messages that were saved before the audit started.
 	Earlier uint64 `json:"earlier"`
-	// Unverifiable counts the messages that lack an event which may be in a gap.
-	Unverifiable uint64 `json:"unverifiable"`
-	GapCount     uint64 `json:"gap_count"`
-	Gaps         []Gap  `json:"gaps,omitempty"`
+	// Unverifiable counts the messages that lack an event which may be in a gap, or in a block that a restore has lost.
+	Unverifiable uint64    `json:"unverifiable"`
+	GapCount     uint64    `json:"gap_count"`
+	Gaps         []Gap     `json:"gaps,omitempty"`
+	Restores     []Restore `json:"restores,omitempty"`
 }
 
 // Verdicts of an audit.
@@ -126,6 +133,11 @@ func (r *Report) Merge(other *Report) {
 	}
 	r.Examples = append(r.Examples, other.Examples...)
 	r.Gaps = append(r.Gaps, other.Gaps...)
+	for _, restore := range other.Restores {
+		if !slices.Contains(r.Restores, restore) {
+			r.Restores = append(r.Restores, restore)
+		}
+	}
 }
 
 func (r *Report) listCounters() []*uint64 {
@@ -151,7 +163,9 @@ func (r *Report) FormatText() string {
 	for _, violation := range r.Examples[:min(len(r.Examples), maxLines)] {
 		fmt.Fprintf(text, "  %s %s %q: %s\n", violation.Promise, violation.Name, violation.ID, violation.Detail)
 	}
-	if r.Unverifiable > 0 || r.GapCount > 0 {
+	if r.Unverifiable > 0 && r.GapCount == 0 {
+		fmt.Fprintf(text, "  Unverifiable: %d messages.\n", r.Unverifiable)
+	} else if r.GapCount > 0 {
 		fmt.Fprintf(text, "  Unverifiable: %d known messages, and any that lie wholly within the %d gaps in the event logs.\n", r.Unverifiable, r.GapCount)
 	}
 	for _, gap := range r.Gaps[:min(len(r.Gaps), maxLines)] {
@@ -160,6 +174,9 @@ func (r *Report) FormatText() string {
 			extent = fmt.Sprintf("from %d on", gap.First)
 		}
 		fmt.Fprintf(text, "  Ledger %s, event blocks %s: %s\n", gap.Ledger, extent, gap.Reason)
+	}
+	for _, restore := range r.Restores {
+		fmt.Fprintf(text, "  Ledger %s was restored as incarnation %d. The events of its lost blocks cannot be checked.\n", restore.Ledger, restore.Incarnation)
 	}
 	return text.String()
 }

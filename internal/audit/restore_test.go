@@ -1,6 +1,8 @@
 package audit_test
 
 import (
+	"maps"
+	"slices"
 	"testing"
 
 	"github.com/fallowmere/hopgate/event"
@@ -16,6 +18,99 @@ func TestRenumberedLogIsAGapOnlyIfItWasFollowedBeforeTheRestore(t *testing.T) {
 		}
 		if gaps := auditor.Finish(audit.ExpectNothing).Gaps; len(gaps) != expectedCount {
 			t.Errorf("a log that starts at %d has the gaps %v, expected %d", firstIndex, gaps, expectedCount)
+		}
+	}
+}
+
+const restoreTime = startTime + ir.Time(ir.Minute)
+
+// newRestoreScenario returns three unordered messages. The backup of restored has the events of the first, the second
+// precedes the restore, and the third is saved after it.
+func newRestoreScenario(t *testing.T, restored ir.LedgerID) *scenario {
+	s := newScenario(buildRegistry(t), 3)
+	s.sends, s.observations, s.restoredAt = nil, nil, map[ir.LedgerID]ir.Time{restored: restoreTime}
+	for _, e := range s.entries {
+		delay := []ir.Duration{0, 30 * ir.Second, 2 * ir.Minute}[e.ID.Sequence-1]
+		e.time, e.Message.Deadline, e.Message.ChannelSequence = e.time.Add(delay), e.Message.Deadline.Add(delay), 0
+		if e.Claim != nil {
+			e.Claim = event.NewClaim(e.Claim.Link, ir.Checkpoint{Height: e.Claim.Height, Time: e.Claim.Time.Add(delay)})
+		}
+	}
+	return s
+}
+
+// loseEvents removes the events of a message from the log of ledger.
+func (s *scenario) loseEvents(ledger ir.LedgerID, sequence uint64) {
+	s.entries = slices.DeleteFunc(s.entries, func(e *entry) bool { return e.ledger == ledger && e.ID.Sequence == sequence })
+}
+
+// forwardAgain makes the restored hub forward the second message with another receipt.
+func (s *scenario) forwardAgain() {
+	forwarded := s.findEntry(event.Forwarded, hub, 2)
+	forwarded.time = restoreTime
+	forwarded.Attempt.Chain[7]++
+}
+
+// forgeChain makes a message arrive at ledger with another chain than it left with.
+func (s *scenario) forgeChain(ledger ir.LedgerID, sequence uint64) {
+	s.findEntry(event.Forwarded, ledger, sequence).Previous[6]++
+}
+
+func (s *scenario) repeatForward(ledger ir.LedgerID, sequence uint64) {
+	s.repeatEntry(s.findEntry(event.Forwarded, ledger, sequence)).time = restoreTime.Add(3 * ir.Minute)
+}
+
+// moveToNextIncarnation gives the third message the first ID after a restore of its source.
+func (s *scenario) moveToNextIncarnation() {
+	for _, e := range s.entries {
+		if e.ID.Sequence == 3 {
+			e.ID.Sequence = ir.IncarnationSpan + 1
+		}
+	}
+}
+
+func TestRestoreExplainsOnlyTheEffectsOfItsLostBlocks(t *testing.T) {
+	for name, test := range map[string]struct {
+		restored          ir.LedgerID
+		change            func(*scenario)
+		expectedRule      audit.Rule
+		unverifiableCount uint64
+	}{
+		"nothing lost":                       {hub, func(*scenario) {}, audit.Rule{}, 0},
+		"lost forward":                       {hub, func(s *scenario) { s.loseEvents(hub, 2) }, audit.Rule{}, 1},
+		"another receipt":                    {hub, (*scenario).forwardAgain, audit.Rule{}, 1},
+		"both versions forwarded":            {hub, func(s *scenario) { s.forwardAgain(); s.repeatForward(beta, 2) }, audit.Rule{}, 1},
+		"forgery before the backup":          {hub, func(s *scenario) { s.forwardAgain(); s.forgeChain(beta, 1) }, audit.RuleBrokenChain, 1},
+		"forgery after the restore":          {hub, func(s *scenario) { s.forwardAgain(); s.forgeChain(beta, 3) }, audit.RuleBrokenChain, 1},
+		"forgery of a kept forward":          {hub, func(s *scenario) { s.forgeChain(beta, 2) }, audit.RuleBrokenChain, 0},
+		"forgery on an earlier hop":          {hub, func(s *scenario) { s.forwardAgain(); s.forgeChain(hub, 2) }, audit.RuleBrokenChain, 1},
+		"forgery on a later hop":             {hub, func(s *scenario) { s.forwardAgain(); s.forgeChain(gamma, 2) }, audit.RuleBrokenChain, 1},
+		"repeat of a kept forward":           {hub, func(s *scenario) { s.repeatForward(beta, 1) }, audit.RuleDuplicateForward, 0},
+		"repeat by the restored ledger":      {hub, func(s *scenario) { s.forwardAgain(); s.repeatForward(hub, 2) }, audit.RuleDuplicateForward, 1},
+		"missing forward before the backup":  {hub, func(s *scenario) { s.loseEvents(hub, 1) }, audit.RuleHopMissing, 0},
+		"missing forward after the restore":  {hub, func(s *scenario) { s.loseEvents(hub, 3) }, audit.RuleHopMissing, 0},
+		"missing forward of another ledger":  {hub, func(s *scenario) { s.loseEvents(beta, 2) }, audit.RuleHopMissing, 0},
+		"lost send":                          {alpha, func(s *scenario) { s.moveToNextIncarnation(); s.loseEvents(alpha, 2) }, audit.RuleLostInRestore, 0},
+		"missing send after the restore":     {alpha, func(s *scenario) { s.moveToNextIncarnation(); s.loseEvents(alpha, ir.IncarnationSpan+1) }, audit.RuleUnknownAttempt, 0},
+		"lost decision":                      {rollup, func(s *scenario) { s.loseEvents(rollup, 2) }, audit.RuleLostInRestore, 0},
+		"missing decision before the backup": {rollup, func(s *scenario) { s.loseEvents(rollup, 1) }, audit.RuleOutcomeWithoutDecision, 0},
+		"missing decision after the restore": {rollup, func(s *scenario) { s.loseEvents(rollup, 3) }, audit.RuleOutcomeWithoutDecision, 0},
+	} {
+		s := newRestoreScenario(t, test.restored)
+		test.change(s)
+		expected := map[string]uint64{}
+		if test.expectedRule.Name != "" {
+			expected[test.expectedRule.Name] = 1
+		}
+		for seed := range uint64(seedCount) {
+			auditor := audit.New(audit.Config{Registry: s.registry})
+			auditor.RecordRestore(test.restored, 1, restoreTime)
+			s.feed(auditor, seed)
+			report := auditor.Finish(audit.ExpectSettled)
+			if !maps.Equal(report.ViolationsByRule, expected) || report.Unverifiable != test.unverifiableCount || len(report.Restores) != 1 {
+				t.Errorf("%s, seed %d: expected %v and %d unverifiable messages in: %s", name, seed, expected, test.unverifiableCount, report.FormatText())
+				break
+			}
 		}
 	}
 }

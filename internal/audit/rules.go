@@ -32,6 +32,7 @@ var (
 	RuleMessageAltered = Rule{Promise: FullChain, Name: "message_altered"}
 
 	RuleReportedNotSaved        = Rule{Promise: NoLoss, Name: "reported_not_saved"}
+	RuleLostInRestore           = Rule{Promise: NoLoss, Name: "lost_in_restore"}
 	RuleSequenceNotDense        = Rule{Promise: NoLoss, Name: "sequence_not_dense"}
 	RuleIDReused                = Rule{Promise: NoLoss, Name: "id_reused"}
 	RuleRefusedYetSaved         = Rule{Promise: NoLoss, Name: "refused_yet_saved"}

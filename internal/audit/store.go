@@ -41,6 +41,8 @@ const (
 	// The event OutcomeUnknown or Resolved was recorded.
 	flagUnknown
 	flagResolved
+	// flagSentAfterRestore marks a message of which a ledger has sent an attempt after its restore.
+	flagSentAfterRestore
 )
 
 // shortTime is the low 32 bits of a time. Differences are exact up to 24 days.
@@ -64,9 +66,9 @@ func (s *summary) has(mask flags) bool { return s.flags&mask != 0 }
 
 // detail is what the audit keeps of a message until it is settled.
 type detail struct {
-	header  uint64
-	savedAt ir.Time
-	first   journey
+	header             uint64
+	savedAt, settledAt ir.Time
+	first              journey
 }
 
 type page struct {
@@ -87,6 +89,8 @@ type stream struct {
 	pages                 map[uint64]*page
 	channels              map[channelKey]*channel
 	firstSaved, lastSaved uint64
+	// incarnationEnds has the last saved sequence of each earlier incarnation.
+	incarnationEnds []uint64
 	// advancedTo is the sequence of the last Advanced event.
 	advancedTo uint64
 	// sourceGapCount is the gap count of the source's log at lastSaved. firstAfterGap is the first

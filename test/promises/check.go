@@ -36,6 +36,8 @@ type checker struct {
 	// executions has, per flow and send, the send's first inbox entry or nil.
 	executions [][]*Entry
 	verdicts   map[Reference]string
+	// needsResolution has the elements of Unresolved.
+	needsResolution map[Reference]bool
 }
 
 // Check checks record against the rules that docs/reference/promises.md lists. clockTolerance is the greatest
@@ -52,7 +54,12 @@ func Check(record *Record, clockTolerance time.Duration) *Report {
 	if record.BufferRefusalCount > 0 {
 		report.Counts["buffer_refusals"] = record.BufferRefusalCount
 	}
-	c := &checker{Record: record, report: report, tolerance: clockTolerance, verdicts: map[Reference]string{}}
+	c := &checker{Record: record, report: report, tolerance: clockTolerance, verdicts: map[Reference]string{}, needsResolution: map[Reference]bool{}}
+	for _, reference := range record.Unresolved {
+		if c.needsResolution[reference] = true; !c.mayNeedResolution(reference, runEnd) {
+			c.failSend("not_settled", reference, "it waits for an administrator after the drain")
+		}
+	}
 	for _, flow := range record.Flows {
 		c.executions = append(c.executions, make([]*Entry, len(flow.Sends)))
 	}
@@ -123,7 +130,7 @@ func (c *checker) isBelowFloor(reference Reference, observedAt time.Duration) bo
 func (c *checker) checkInbox(name string, inbox *Inbox) {
 	for index := range inbox.Entries {
 		entry := &inbox.Entries[index]
-		if index > 0 && entry.Cursor != inbox.Entries[index-1].Cursor+1 {
+		if index > 0 && entry.Cursor != inbox.Entries[index-1].Cursor+1 && !c.isRenumbered(name, inbox.Entries[index-1].Cursor, entry.Cursor) {
 			c.fail("cursor_not_dense", "the inbox of %s has cursor %d after %d", name, entry.Cursor, inbox.Entries[index-1].Cursor)
 		}
 		if entry.IsForeign {
@@ -135,7 +142,9 @@ func (c *checker) checkInbox(name string, inbox *Inbox) {
 			continue
 		}
 		if first := c.getExecution(entry.Reference); first != nil {
-			c.failSend("executed_twice", entry.Reference, "it has the cursors %d and %d", first.Cursor, entry.Cursor)
+			if !c.isEntryOfBackup(name, *first, *entry) {
+				c.failSend("executed_twice", entry.Reference, "it has the cursors %d and %d", first.Cursor, entry.Cursor)
+			}
 			continue
 		}
 		c.executions[entry.FlowIndex][entry.SendIndex] = entry
@@ -158,7 +167,7 @@ func (c *checker) checkInbox(name string, inbox *Inbox) {
 func (c *checker) checkRereads(name string, inbox *Inbox) {
 	rereads := inbox.Rereads
 	for _, entry := range inbox.Entries {
-		if entry.Cursor <= inbox.RereadAfter {
+		if entry.Cursor <= max(inbox.RereadAfter, c.Restores[name].Offset) {
 			continue
 		}
 		entry.SeenAt = 0
@@ -186,7 +195,8 @@ func (c *checker) checkRepeats() {
 	}
 	for _, lookup := range c.KeyLookups {
 		c.report.Counts["key_lookups"]++
-		if _, send := c.getSend(lookup.Reference); lookup.Sequence != send.Sequence {
+		if _, send := c.getSend(lookup.Reference); lookup.Sequence != send.Sequence &&
+			(lookup.Sequence != 0 || !c.isSaveLost(lookup.Reference, lookup.AnsweredAt)) {
 			c.failSend("key_lookup_differs", lookup.Reference, "the lookup of its key returned sequence %d", lookup.Sequence)
 		}
 	}

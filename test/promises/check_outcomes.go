@@ -14,6 +14,14 @@ func (c *checker) checkStatuses() {
 	for _, status := range slices.Concat(c.Statuses, c.EntryStatuses) {
 		c.checkDigest(status.Reference, "status", status.Digest)
 		switch {
+		case status.NeedsResolution && c.mayNeedResolution(status.Reference, status.AnsweredAt):
+			if status.Verdict != "" {
+				c.checkTerminal(status)
+			}
+		case status.IsUnknown && c.isSaveLost(status.Reference, status.AnsweredAt):
+			if c.getExecution(status.Reference) != nil && !c.isDecisionLost(status.Reference, status.AnsweredAt) {
+				c.failSend("saved_yet_unknown", status.Reference, "it executed, and a status at %v says to send it again", status.AnsweredAt)
+			}
 		case status.NeedsResolution:
 			c.failSend("outcome_unknown", status.Reference, "at %v it waited for an administrator", status.AnsweredAt)
 		case status.IsUnknown:
@@ -50,6 +58,7 @@ func (c *checker) checkPending(status StatusAnswer) {
 	case status.IsDestinationUnreachable:
 		// The status says that the outcome is unknown, so it does not contradict the observed one.
 		c.report.Counts["pending_without_destination"]++
+	case c.isDecisionLost(status.Reference, status.AnsweredAt):
 	default:
 		c.failSend("status_regressed", status.Reference, "it was pending at %v, after its outcome was observed", status.AskedAt)
 	}
@@ -72,7 +81,7 @@ func (c *checker) checkTerminal(status StatusAnswer) {
 	switch isInInbox := c.getExecution(status.Reference) != nil; {
 	case isInInbox && status.Verdict != verdictExecuted:
 		c.failSend("failed_yet_executed", status.Reference, "it is in the inbox, with the verdict %s", status.Verdict)
-	case !isInInbox && status.Verdict == verdictExecuted:
+	case !isInInbox && status.Verdict == verdictExecuted && !c.isDecisionLost(status.Reference, runEnd):
 		c.failSend("executed_yet_missing", status.Reference, "it is executed, but not in the inbox")
 	}
 	elapsed := status.AnsweredAt - send.SentAt
@@ -86,6 +95,9 @@ func (c *checker) checkTerminal(status StatusAnswer) {
 
 func (c *checker) checkProof(proof ProofAnswer) {
 	c.report.Counts["proofs"]++
+	if proof.IsMissing && c.isLost(proof.Reference, proof.AnsweredAt) {
+		return
+	}
 	if proof.Error != "" {
 		c.failSend("proof_invalid", proof.Reference, "%s", proof.Error)
 		return

@@ -84,8 +84,13 @@ func (c *checker) checkSaved(reference Reference) {
 		c.failSend("impossible_deadline_saved", reference, "its timeout is %v, and the floor %v", send.Timeout, flow.Floor)
 	}
 	verdict := c.getVerdict(reference)
+	if c.isLost(reference, runEnd) {
+		c.report.Counts["named_by_a_restore"]++
+	}
 	if verdict == "" {
-		c.failSend("no_outcome", reference, "it has no inbox entry and no verdict after the drain")
+		if !c.lacksOutcomeByRestore(reference) {
+			c.failSend("no_outcome", reference, "it has no inbox entry and no verdict after the drain")
+		}
 		return
 	}
 	c.report.Counts[verdict]++
@@ -101,7 +106,7 @@ func (c *checker) checkSaved(reference Reference) {
 type channelState struct {
 	lastCursor uint64
 	// hasGap is set after a saved or keyed message that did not execute, hasFailure after one that failed,
-	// and hasUnknownFate after one that may have been saved and did not execute.
+	// and hasUnknownFate after one that may have been saved and did not execute, or whose decision a restore has lost.
 	hasGap, hasFailure, hasUnknownFate bool
 }
 
@@ -132,6 +137,7 @@ func (c *checker) checkChannels(flowIndex uint32) {
 			state.hasFailure = state.hasFailure || verdict != ""
 			state.hasUnknownFate = state.hasUnknownFate || send.Result == ResultUnknownFate
 		}
+		state.hasUnknownFate = state.hasUnknownFate || c.isDecisionLost(reference, runEnd)
 		channels[send.Channel] = state
 	}
 }

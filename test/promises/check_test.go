@@ -57,13 +57,13 @@ func newValidRecord() *Record {
 	}}}
 	reference := Reference{0, idempotent}
 	record.Repeats = []Repeat{{reference, ResultUnknownFate, 0, false}, {reference, ResultSaved, idempotent + 1, false}, {reference, ResultRefused, 0, true}}
-	record.KeyLookups = []KeyLookup{{reference, idempotent + 1}}
+	record.KeyLookups = []KeyLookup{{Reference: reference, Sequence: idempotent + 1}}
 	record.OutcomeLogs = map[string]*OutcomeLog{"a": {IsComplete: true}}
 	for index, verdict := range map[uint64]string{
 		orderedFirst: verdictExecuted, orderedSecond: verdictExecuted, orderedExpired: verdictExpired, orderedClosed: verdictChannelClosed,
 		cancelled: verdictCancelled, idempotent: verdictExecuted,
 	} {
-		flow.Outcomes = append(flow.Outcomes, LoggedOutcome{index + 1, ir.ParseVerdict(verdict)})
+		flow.Outcomes = append(flow.Outcomes, LoggedOutcome{Sequence: index + 1, Verdict: ir.ParseVerdict(verdict)})
 	}
 	return record
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/ir"
 )
 
 const (
@@ -27,6 +28,8 @@ type consumer struct {
 	cursor          uint64
 	releasable      atomic.Uint64
 	hasForeignEntry bool
+	// firstIndex is that of the first of inbox.Entries that was read after the last restore.
+	firstIndex int
 	// committed is the highest cursor whose commit was requested.
 	committed uint64
 }
@@ -63,6 +66,17 @@ func (c *consumer) addEntry(read client.InboxEntry) error {
 	return nil
 }
 
+// readAcrossRestores calls read with the cursor, and after a restore has renumbered the inbox with 0.
+func (c *consumer) readAcrossRestores(ctx context.Context, read func(cursor uint64) error) error {
+	for {
+		err := retryRead(ctx, func() error { return read(c.cursor) })
+		if ir.GetCode(err) != ir.CodePruned || !c.isRestoredSince(ctx, c.ledger, c.cursor) {
+			return err
+		}
+		c.cursor, c.firstIndex = 0, len(c.inbox.Entries)
+	}
+}
+
 // followInbox records entries until ctx ends. readContext bounds the reads of the sampled entries.
 func (c *consumer) followInbox(ctx, readContext context.Context) {
 	handleEntry := func(read client.InboxEntry) error {
@@ -70,7 +84,8 @@ func (c *consumer) followInbox(ctx, readContext context.Context) {
 		c.sampleEntry(readContext, c.inbox.Entries[len(c.inbox.Entries)-1])
 		return err
 	}
-	if err := c.client.FollowInbox(ctx, c.ledger, 0, handleEntry); ctx.Err() == nil {
+	follow := func(cursor uint64) error { return c.client.FollowInbox(ctx, c.ledger, cursor, handleEntry) }
+	if err := c.readAcrossRestores(ctx, follow); ctx.Err() == nil {
 		c.addError("follow the inbox of %s: %v", c.ledger, err)
 	}
 }
@@ -91,9 +106,9 @@ func (c *consumer) commitCursor(ctx context.Context, cursor uint64) {
 
 // rereadInbox reads the rest of the inbox, reads its uncommitted end a second time, and commits it.
 func (c *consumer) rereadInbox(ctx context.Context) {
-	err := retryRead(ctx, func() error { return c.client.ReadInbox(ctx, c.ledger, c.cursor, c.addEntry) })
+	err := c.readAcrossRestores(ctx, func(cursor uint64) error { return c.client.ReadInbox(ctx, c.ledger, cursor, c.addEntry) })
 	c.inbox.RereadAfter = max(c.committed, max(c.cursor, maxRereadCount)-maxRereadCount)
-	if len(c.inbox.Entries) > 0 && c.inbox.RereadAfter < c.inbox.Entries[0].Cursor {
+	if len(c.inbox.Entries) == c.firstIndex || c.inbox.RereadAfter < c.inbox.Entries[c.firstIndex].Cursor {
 		// A cursor before the first entry may be committed. 0 also shows an entry that the first read skipped.
 		c.inbox.RereadAfter = 0
 	}

@@ -18,8 +18,9 @@ const finalReadConcurrency = 64
 
 var errFound = errors.New("found an unsettled message")
 
-// findUnsettled returns a saved message of flows that their common source lists as unsettled.
-func (r *recorder) findUnsettled(ctx context.Context, flows []*flowState) (found *Reference, err error) {
+// findUnsettled returns a saved message of flows that their common source lists as unsettled, and the preceding ones
+// that wait for an administrator.
+func (r *recorder) findUnsettled(ctx context.Context, flows []*flowState) (found *Reference, unresolved []Reference, err error) {
 	err = r.client.ListUnsettled(ctx, flows[0].Source, false, func(status *client.Status) error {
 		for _, flow := range flows {
 			text, hasPrefix := strings.CutPrefix(status.ID, flow.idPrefix)
@@ -31,16 +32,20 @@ func (r *recorder) findUnsettled(ctx context.Context, flows []*flowState) (found
 				return err
 			}
 			if index := slices.IndexFunc(flow.Sends, func(send Send) bool { return send.Sequence == sequence }); index >= 0 {
-				found = &Reference{FlowIndex: flow.index, SendIndex: uint32(index)}
-				return errFound
+				reference := Reference{FlowIndex: flow.index, SendIndex: uint32(index)}
+				if status.BlockedBy != client.BlockedByOperator {
+					found = &reference
+					return errFound
+				}
+				unresolved = append(unresolved, reference)
 			}
 		}
 		return nil
 	})
 	if found != nil {
-		return found, nil
+		return found, unresolved, nil
 	}
-	return nil, err
+	return nil, unresolved, err
 }
 
 // waitForSettlement records one message that the source of flows has not settled when ctx ends.
@@ -48,7 +53,10 @@ func (r *recorder) waitForSettlement(ctx context.Context, flows []*flowState) {
 	for {
 		// The last listing starts after ctx has ended. The client's request timeout bounds each page.
 		hasEnded := ctx.Err() != nil
-		found, err := r.findUnsettled(context.WithoutCancel(ctx), flows)
+		found, unresolved, err := r.findUnsettled(context.WithoutCancel(ctx), flows)
+		if hasEnded || found == nil && err == nil {
+			appendLocked(r, &r.record.Unresolved, unresolved...)
+		}
 		switch {
 		case found == nil && err == nil:
 			return

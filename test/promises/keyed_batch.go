@@ -118,7 +118,7 @@ func (r *recorder) lookUpKey(ctx context.Context, source string, message keyedMe
 	if isTransient(err) || ctx.Err() != nil { // That is no answer, so it cannot be wrong.
 		return
 	}
-	lookup := KeyLookup{Reference: message.Reference}
+	lookup := KeyLookup{Reference: message.Reference, AnsweredAt: r.getElapsed()}
 	if len(ids) == 1 && ids[0].Stream == r.flows[message.FlowIndex].stream {
 		lookup.Sequence = ids[0].Sequence
 	}

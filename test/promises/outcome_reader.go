@@ -68,8 +68,17 @@ func (o *outcomeReader) addOutcome(outcome client.Outcome) {
 	sequenceOffset := strings.LastIndexByte(outcome.ID, '/') + 1
 	sequence, err := strconv.ParseUint(outcome.ID[sequenceOffset:], 10, 64)
 	if flow := o.flowsByPrefix[outcome.ID[:sequenceOffset]]; flow != nil && err == nil {
-		flow.Outcomes = append(flow.Outcomes, LoggedOutcome{Sequence: sequence, Verdict: ir.ParseVerdict(outcome.Verdict)})
+		flow.Outcomes = append(flow.Outcomes, LoggedOutcome{Sequence: sequence, Verdict: ir.ParseVerdict(outcome.Verdict), RestartCount: o.log.RestartCount})
 	}
+}
+
+// restartAfterRestore reports whether err says that a restore has lost the cursor. The reader then starts anew.
+func (o *outcomeReader) restartAfterRestore(err error) bool {
+	if ir.GetCode(err) != ir.CodeCursorAhead || o.cursor == "" {
+		return false
+	}
+	o.startCursor, o.cursor, *o.log = "", "", OutcomeLog{RestartCount: o.log.RestartCount + 1}
+	return true
 }
 
 // followOutcomes records outcomes until ctx ends.
@@ -79,7 +88,9 @@ func (o *outcomeReader) followOutcomes(ctx context.Context) {
 		err := o.chooseReader().FollowOutcomes(subscriptionContext, o.source, o.getFilter(), o.cursor, newPageVisitor(&o.cursor, o.addOutcome))
 		hasFailed := subscriptionContext.Err() == nil
 		cancel()
-		if hasFailed {
+		if hasFailed && isTransient(err) {
+			sleepFor(ctx, retryInterval)
+		} else if hasFailed && !o.restartAfterRestore(err) {
 			o.addError("follow the outcomes of %s after %q: %v", o.source, o.cursor, err)
 			return
 		}
@@ -89,6 +100,9 @@ func (o *outcomeReader) followOutcomes(ctx context.Context) {
 // rereadOutcomes reads the rest of the log, and then all of the run's outcomes a second time.
 func (o *outcomeReader) rereadOutcomes(ctx context.Context) {
 	err := o.listOutcomes(ctx, &o.cursor, o.addOutcome)
+	if o.restartAfterRestore(err) {
+		err = o.listOutcomes(ctx, &o.cursor, o.addOutcome)
+	}
 	if err == nil {
 		remainingCount := o.log.ReadCount
 		err = o.listOutcomes(ctx, &o.startCursor, func(outcome client.Outcome) {

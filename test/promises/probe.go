@@ -22,10 +22,10 @@ const (
 	unsavedOffset = 1 << 40
 )
 
-// isTransient reports whether err says only that a ledger did not answer.
+// isTransient reports whether err says only that a ledger did not answer, or awaits its restore.
 func isTransient(err error) bool {
 	code := ir.GetCode(err)
-	return code == ir.CodeUnavailable || code == ir.CodeOverloaded || code == ir.CodeRateLimited
+	return code == ir.CodeUnavailable || code == ir.CodeOverloaded || code == ir.CodeRateLimited || code == ir.CodeRolledBack
 }
 
 // retryRead repeats read while its error is transient and ctx lasts.
@@ -140,10 +140,10 @@ func (r *recorder) appendStatus(ctx context.Context, reader *client.Client, answ
 		answer.IsDestinationUnreachable = status.OutcomeUnknown && slices.Contains(status.Unreachable, r.flows[reference.FlowIndex].Destination)
 	}
 	appendLocked(r, answers, answer)
-	if answer.IsUnconfirmed { // The error makes the final read wait for a confirmed outcome.
+	if answer.IsUnconfirmed && !answer.NeedsResolution { // The error makes the final read wait for a confirmed outcome.
 		return true, ir.Errorf(ir.CodeUnavailable, "the source has not confirmed the outcome of %s", status.ID)
 	}
-	return answer.Verdict != "", nil
+	return answer.Verdict != "" || answer.IsUnknown || answer.NeedsResolution, nil
 }
 
 func (r *recorder) recordProof(ctx context.Context, reference Reference, id ir.MessageID) {
@@ -156,7 +156,7 @@ func (r *recorder) recordProof(ctx context.Context, reference Reference, id ir.M
 		r.addError("get the proof of %s: %v", r.client.FormatMessageID(id), err)
 		return
 	}
-	var answer ProofAnswer
+	answer := ProofAnswer{IsMissing: true, AnsweredAt: r.getElapsed()}
 	if err == nil {
 		answer, err = r.verifyProof(proof, id)
 	}

@@ -26,6 +26,10 @@ type Record struct {
 	OutcomeLogs map[string]*OutcomeLog
 	// Unsettled lists sends that their source still listed as unsettled after the drain.
 	Unsettled []Reference
+	// Unresolved lists those that it listed as waiting for an administrator. They are not in Unsettled.
+	Unresolved []Reference
+	// Restores has the ledgers that were restored during the run.
+	Restores map[string]Restore
 	// UnsavedAnswers lists the IDs that were never saved, but for which a status was returned.
 	UnsavedAnswers []string
 	// RefusalCounts counts the refused sends by error code.
@@ -48,7 +52,9 @@ type Flow struct {
 	SourceFinality, Floor time.Duration
 	// IsCancelledByRetirement is set if one end has reached registry.PhaseCancelling by the end of the run.
 	IsCancelledByRetirement bool
-	Sends                   []Send
+	// LostSaves and LostDecisions are what the restored source and destination may have lost, by their own account.
+	LostSaves, LostDecisions []SequenceRange
+	Sends                    []Send
 	// Outcomes are those of the flow's stream in the source's outcome log, in the order of their reading.
 	Outcomes []LoggedOutcome
 }
@@ -152,7 +158,10 @@ type StatusAnswer struct {
 type ProofAnswer struct {
 	Reference
 	// Error says why the proof is missing or invalid.
-	Error        string
+	Error string
+	// IsMissing is set if the request for it failed, at AnsweredAt.
+	IsMissing    bool
+	AnsweredAt   time.Duration
 	HasForeignID bool
 	Verdict      string
 	Digest       DigestPrefix
@@ -183,13 +192,16 @@ type Repeat struct {
 type KeyLookup struct {
 	Reference
 	// Sequence is 0 unless the answer is one ID of the message's stream.
-	Sequence uint64
+	Sequence   uint64
+	AnsweredAt time.Duration
 }
 
 // LoggedOutcome is one outcome of a source's outcome log.
 type LoggedOutcome struct {
 	Sequence uint64
 	Verdict  ir.Verdict
+	// RestartCount is the number of times that the reader had started anew, because a restore had lost its cursor.
+	RestartCount uint16
 }
 
 // OutcomeLog summarizes two reads of one source's outcome log: a subscription during the load, and a listing after it.
@@ -197,6 +209,8 @@ type OutcomeLog struct {
 	// Checksum and RereadChecksum cover the first ReadCount outcomes of each read, with their cursors.
 	ReadCount                int
 	Checksum, RereadChecksum uint32
+	// RestartCount is that of the last LoggedOutcome. The counts and checksums start with it.
+	RestartCount uint16
 	// IsComplete is set if both reads reached the end of the log after the drain.
 	IsComplete bool
 }

@@ -50,7 +50,8 @@ type recorder struct {
 	client, repeatClient *client.Client
 	// readers are client, one with PreferFollowers, and one with PreferFollowers and ClockReads.
 	readers []*client.Client
-	genesis *registry.Registry
+	// initial is the registry at the start of the run.
+	genesis, initial *registry.Registry
 	// runID starts every payload.
 	runID string
 	flows []*flowState
@@ -89,7 +90,8 @@ func Run(ctx context.Context, options Options) (*Record, error) {
 		clients = append(clients, opened)
 	}
 	r.repeatClient, r.client, r.readers = clients[0], clients[1], clients[1:]
-	if err := r.prepareFlows(r.client.RefreshRegistry(ctx)); err != nil {
+	r.initial = r.client.RefreshRegistry(ctx)
+	if err := r.prepareFlows(r.initial); err != nil {
 		return nil, err
 	}
 	err = r.recordRun(ctx)
@@ -124,7 +126,7 @@ func (r *recorder) prepareFlows(current *registry.Registry) (err error) {
 		return errors.New("no two ledgers of the network have a path")
 	}
 	r.record = &Record{
-		Flows: flows, Inboxes: map[string]*Inbox{}, OutcomeLogs: map[string]*OutcomeLog{},
+		Flows: flows, Inboxes: map[string]*Inbox{}, OutcomeLogs: map[string]*OutcomeLog{}, Restores: map[string]Restore{},
 		RefusalCounts: map[ir.Code]int{}, SendErrors: map[ir.Code]string{},
 	}
 	var maxFloor time.Duration
@@ -211,17 +213,21 @@ func (r *recorder) recordRun(ctx context.Context) error {
 		followers.Go(func() { reader.rereadOutcomes(finalContext) })
 	}
 	followers.Wait()
-	r.readFinalStatuses(finalContext)
+	// A log that cannot be read uses all of finalContext.
+	statusContext, stopStatuses := context.WithTimeout(ctx, logReadTimeout)
+	defer stopStatuses()
+	r.recordRestores(statusContext)
+	r.readFinalStatuses(statusContext)
 	return ctx.Err()
 }
 
 func (r *recorder) getElapsed() time.Duration { return time.Since(r.record.Start) }
 
-// appendLocked appends value to one of the lists that the recorder's mutex guards.
-func appendLocked[T any](r *recorder, list *[]T, value T) {
+// appendLocked appends values to one of the lists that the recorder's mutex guards.
+func appendLocked[T any](r *recorder, list *[]T, values ...T) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	*list = append(*list, value)
+	*list = append(*list, values...)
 }
 
 func (r *recorder) addError(format string, arguments ...any) {

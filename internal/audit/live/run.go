@@ -21,6 +21,16 @@ func Run(ctx context.Context, networkClient *client.Client, directory netdir.Dir
 		return nil, err
 	}
 	for _, ledger := range current.GetAllRecords().Ledgers {
+		if ledger.Incarnation == 0 {
+			continue
+		}
+		// The reader of its log reports a ledger that does not answer.
+		if overview, err := networkClient.GetOverview(ctx, ledger.Name); err == nil && overview.GetRestore().GetTime() != nil {
+			restore := overview.Restore
+			follower.Auditor.RecordRestore(ledger.ID, ir.Incarnation(restore.Incarnation), ir.Time(restore.Time.AsTime().UnixMilli()))
+		}
+	}
+	for _, ledger := range current.GetAllRecords().Ledgers {
 		follower.FollowLog(&ledger, 0)
 	}
 	follower.WaitForEnds(ctx)

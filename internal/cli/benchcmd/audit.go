@@ -52,7 +52,7 @@ func newAuditCommand(c *command.Context) *cobra.Command {
 		},
 	}
 	flags := auditCommand.Flags()
-	flags.BoolVar(&strict, "strict", false, "also exit 1 if pruning made anything unverifiable")
+	flags.BoolVar(&strict, "strict", false, "also exit 1 if pruning or a restore made anything unverifiable")
 	flags.BoolVar(&requireSettled, "require-settled", false, "count a message that is not settled as a violation rather than as pending")
 	flags.DurationVar(&clockTolerance, "clock-tolerance", 0, clockToleranceUsage)
 	return auditCommand
@@ -63,6 +63,8 @@ func checkReport(report *audit.Report, requireComplete bool) error {
 	switch {
 	case report.Violations > 0:
 		return fmt.Errorf("the audit found %d violations", report.Violations)
+	case requireComplete && report.Unverifiable > 0 && report.GapCount == 0 && len(report.Restores) > 0:
+		return fmt.Errorf("the audit is incomplete, because a restore may have lost events of %d messages", report.Unverifiable)
 	case requireComplete && report.GetVerdict() != audit.VerdictClean:
 		return errors.New("the audit is incomplete, because parts of the event logs could not be read; start the ledgers that are down, or raise their event_bytes limit")
 	}
