@@ -13,9 +13,9 @@ func (s *state) postClaims(proposerIndex int, generation uint64, checkpoints []i
 	switch {
 	case s.isRemoved(proposerIndex):
 		return ir.Errorf(ir.CodeUnauthorized, "proposer %s is removed from the link for a false claim", name)
-	case generation != proposer.generation:
+	case generation != s.getSignedGeneration(proposerIndex):
 		return ir.Errorf(ir.CodeUnauthorized, "the claim of proposer %s has generation %d, expected %d",
-			name, generation, proposer.generation)
+			name, generation, s.getSignedGeneration(proposerIndex))
 	case proposer.openCount+uint64(len(checkpoints)) > MaxOpenClaims:
 		return ir.Errorf(ir.CodeBacklogFull, "proposer %s has %d undelivered claims, the limit is %d",
 			name, proposer.openCount, MaxOpenClaims)
@@ -30,7 +30,7 @@ func (s *state) postClaims(proposerIndex int, generation uint64, checkpoints []i
 				checkpoint: checkpoint,
 				state:      StateStanding,
 				proposer:   proposerIndex,
-				generation: generation,
+				generation: proposer.generation,
 				postedAt:   s.link.Now,
 				logIndex:   s.logNext,
 				downtime:   s.clock.downtime,

@@ -23,6 +23,8 @@ const (
 	MaxCheckpoints = 1024
 	// MaxOpenClaims bounds one proposer's undelivered claims on a link.
 	MaxOpenClaims = 1 << 20
+	// MinWindow is the least time for which a claim stands from rules version 5 on. A watcher needs it to read the claim.
+	MinWindow = ir.Second / 10
 	// version is the first byte of transactions, queries, responses and stored records.
 	version = 1
 )

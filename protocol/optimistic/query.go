@@ -46,7 +46,7 @@ type Status struct {
 
 // Proposer describes one member of a link's proposer key set.
 type Proposer struct {
-	// Generation counts the member's removals.
+	// Generation is the one that the member's claims must have.
 	Generation uint64
 	IsRemoved  bool
 }
@@ -106,8 +106,8 @@ func (Protocol) Query(link *protocol.Link, request []byte) (response []byte, _ *
 
 func (s *state) encodeStatuses(checkpoints []ir.Checkpoint) []byte {
 	response := []byte{version}
-	for index, proposer := range s.proposers {
-		response = wire.AppendBool(wire.AppendUint(response, proposer.generation), s.isRemoved(index))
+	for index := range s.proposers {
+		response = wire.AppendBool(wire.AppendUint(response, s.getSignedGeneration(index)), s.isRemoved(index))
 	}
 	finalLink := *s.link
 	finalLink.Store = protocol.GetFinalStore(s.link.Store)

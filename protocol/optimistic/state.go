@@ -144,6 +144,16 @@ func (s *state) isRemoved(proposerIndex int) bool {
 	return uint64(s.link.Profile.GetUnfreezeCount()) < s.proposers[proposerIndex].removedBelow
 }
 
+// getSignedGeneration returns the generation that a proposer's transactions must have. From rules version 5 on it also
+// counts the unfreezes, after which anybody could otherwise replay the claims of delivered heights and fill the quota.
+func (s *state) getSignedGeneration(proposerIndex int) uint64 {
+	generation := s.proposers[proposerIndex].generation
+	if s.link.Profile.To.HasRulesV5() {
+		generation += s.unfreezeCount
+	}
+	return generation
+}
+
 func (s *state) isVoid(stored claim) bool {
 	return stored.generation != s.proposers[stored.proposer].generation
 }
@@ -231,7 +241,7 @@ func (s *state) getStatus(checkpoint ir.Checkpoint) Status {
 	// The destination measures the window from checkpoint.Time. If the sender's clock is ahead, it
 	// would refuse the packets of a batch that was accepted one window after postedAt.
 	windowStart := max(stored.postedAt, checkpoint.Time)
-	return Status{State: stored.state, Proposer: stored.proposer, MaturesAt: windowStart.Add(s.link.Profile.Link.ChallengeWindow)}
+	return Status{State: stored.state, Proposer: stored.proposer, MaturesAt: windowStart.Add(s.getWindow())}
 }
 
 // prefetchClaims starts to load the oldest claims, for the next sweep and the next deliveries.

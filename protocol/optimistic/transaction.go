@@ -26,7 +26,7 @@ const minCheckpointSize = 35
 type Unsigned []byte
 
 // NewClaim returns a proposer's claim of checkpoints. generation is the proposer's Generation on
-// the link, which keeps a claim from being replayed after a removal.
+// the link, which keeps a claim from being replayed after a removal or an unfreeze.
 func NewClaim(generation uint64, checkpoints []ir.Checkpoint) Unsigned {
 	return appendCheckpoints(wire.AppendUint([]byte{version, kindClaim}, generation), checkpoints)
 }

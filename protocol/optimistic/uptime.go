@@ -22,6 +22,14 @@ func GetHeartbeatInterval(profile *registry.Profile) ir.Duration {
 	return min(max(profile.Link.ChallengeWindow/heartbeatsPerWindow, minHeartbeatInterval), maxHeartbeatInterval)
 }
 
+// getWindow returns the uptime for which a claim must stand.
+func (s *state) getWindow() ir.Duration {
+	if s.link.Profile.To.HasRulesV5() {
+		return max(s.link.Profile.Link.ChallengeWindow, MinWindow)
+	}
+	return s.link.Profile.Link.ChallengeWindow
+}
+
 // uptimeClock converts block time to uptime, which is block time minus downtime. It is zero before rules version 3.
 type uptimeClock struct {
 	// activeAt is the block time of the link's last transaction, and downtime the total of the outages before it.
@@ -65,7 +73,7 @@ func (s *state) getUptimeStart(stored claim) ir.Time {
 
 // getHeartbeatDueAt returns the block time from which a heartbeat is accepted, or 0 if no window needs one.
 func (s *state) getHeartbeatDueAt() ir.Time {
-	windowEnd := s.clock.lastStartUptime.Add(s.link.Profile.Link.ChallengeWindow)
+	windowEnd := s.clock.lastStartUptime.Add(s.getWindow())
 	switch {
 	case !s.hasRulesV3() || s.logNext == 0:
 		return 0

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// A link's claim log is read at least three times per window, but not more often than this.
-	minWatchInterval = 250 * time.Millisecond
+	// minHeartbeatCheckInterval keeps a short window from getting a second heartbeat, whose block would delay the delivery's.
+	minHeartbeatCheckInterval = 250 * time.Millisecond
 	// speculationDelay is how long after a block is final its leader may still show a transaction that it refused.
 	speculationDelay = 2 * time.Second
 )
@@ -42,6 +42,7 @@ type watcherLink struct {
 
 	cursor                 logCursor
 	isReading, needsRewind bool
+	needsHeartbeatCheck    bool
 	failures               [operationCount]agent.Failure
 
 	unconfirmedClaims
@@ -64,10 +65,11 @@ func installWatcher(host *agent.Host) {
 	})
 	serveAssignments(host, optimistic.RoleWatcher, checker, func(assignment agent.Assignment) {
 		profile := assignment.Profile
-		interval := min(profile.Link.ChallengeWindow/3, optimistic.GetHeartbeatInterval(profile))
+		// The claim log is read at least three times per window.
+		interval := min(max(profile.Link.ChallengeWindow, optimistic.MinWindow)/3, optimistic.GetHeartbeatInterval(profile))
 		link := &watcherLink{
 			endpoint: newEndpoint(host, profile), checker: checker, memberIndex: assignment.MemberIndex,
-			interval: max(interval.Std(), minWatchInterval),
+			interval: interval.Std(),
 		}
 		links, isServed[link.id] = append(links, link), true
 		if !isSubscribed[link.sender.ID] {
@@ -76,7 +78,13 @@ func installWatcher(host *agent.Host) {
 		}
 		// The old leader may have shown claims and challenges that were never committed, or that a restore has lost.
 		link.receiver.WatchLeader(link.requestRewind)
-		host.Repeat(link.interval, link.handleTick)
+		host.Repeat(max(link.interval, minHeartbeatCheckInterval), func() {
+			link.needsHeartbeatCheck = true
+			link.handleTick()
+		})
+		if link.interval < minHeartbeatCheckInterval {
+			host.Repeat(link.interval, link.handleTick)
+		}
 	})
 	host.ListLinkFailures = func() (failures []probe.LinkFailure) {
 		for _, link := range links {
@@ -162,8 +170,10 @@ func (l *watcherLink) readLog() {
 		switch dueAt := page.HeartbeatDueAt; {
 		case !isAtEnd || l.needsRewind:
 			l.readLog()
-		case dueAt != 0 && l.receiver.GetBlockTime() >= dueAt:
+			return
+		case l.needsHeartbeatCheck && dueAt != 0 && l.receiver.GetBlockTime() >= dueAt:
 			l.submitSigned(optimistic.RoleWatcher, l.memberIndex, optimistic.NewHeartbeat(), l.handleRefusal)
 		}
+		l.needsHeartbeatCheck = false
 	})
 }
