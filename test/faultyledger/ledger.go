@@ -89,6 +89,7 @@ func New(t testing.TB, seed uint64, prepare func(*topology.Network)) *Ledger {
 		Seed: seed, ChannelCount: drawValue(1, 1, 3, 80), HasKeys: random.IntN(3) == 0, InvalidCount: drawValue(0, 0, 3, 200),
 	}
 	l.Workload.MessageCount = 400 / l.Workload.ChannelCount
+	l.Workload.InvalidCount = min(l.Workload.InvalidCount, 3*l.Workload.ChannelCount) // Each costs its channel a round.
 	l.answerInterval = time.Duration(drawValue(10, 200, 500)) * time.Millisecond
 	description, err := topology.Parse(fmt.Appendf(nil, `
 ledgers:
