@@ -40,6 +40,7 @@ func (r *Replica) receiveRaftMessage(peer *group.Member, reader *wire.Reader, is
 		r.election.CountPreVote(peer, message)
 	case pb.MsgReadIndex:
 		if !r.mayConfirmRead(message.GetEntries()[0].GetData()) {
+			r.deferRead(message)
 			return nil
 		}
 	case pb.MsgApp, pb.MsgHeartbeat:

@@ -43,6 +43,7 @@ func (r *Replica) handleLeaderChange(wasLeader bool) {
 		r.stalls.StartTerm()
 		r.updateQuorumClock()
 	}
+	r.deferredReads = nil
 	r.reads.ResetRetries()
 	r.notifyWatchers()
 }
@@ -82,6 +83,9 @@ func (r *Replica) handleTick(lateness time.Duration) {
 	}
 	if r.stalls.CheckLateness(lateness, r.env.Elapsed()) {
 		r.handOverAfterStall("its process")
+	}
+	if r.stalls.CheckInboundLink(r.clock.GetInboundDelay, r.env.Elapsed()) {
+		r.handOverAfterStall("its inbound link")
 	}
 	if successor := r.balancer.HandleTick(balancer.Leader{
 		CanHandOver: r.isLeading() && !r.proposer.isHolding(), IsDrained: r.config.isDrained(),

@@ -45,8 +45,13 @@ func (r *Replica) receivePeerFrame(peer *group.Member, frame []byte) error {
 	reader := wire.NewReader(frame)
 	kind := reader.Byte()
 	received := readHeader(reader)
-	if reader.Err() != nil || r.machine == nil || r.recovery.GetMemberLoss(peer.Name) != recovery.MemberPresent {
+	if reader.Err() != nil || r.machine == nil {
 		return reader.Err()
+	}
+	isForThisIncarnation := received.receiverIncarnation == r.group.Self.Incarnation
+	if r.recovery.GetMemberLoss(peer.Name) != recovery.MemberPresent {
+		r.recovery.ReceiveExcludedFrame(peer, received.senderIncarnation, kind, reader, isForThisIncarnation)
+		return nil
 	}
 	if peer.Incarnation != received.senderIncarnation {
 		if !group.IsCompatibleIncarnation(received.senderIncarnation) {
@@ -59,7 +64,6 @@ func (r *Replica) receivePeerFrame(peer *group.Member, frame []byte) error {
 	}
 	r.digests.ReceiveAppliedDigest(peer, received.applied)
 	peer.AppliedHeight = received.applied.Height
-	isForThisIncarnation := received.receiverIncarnation == r.group.Self.Incarnation
 	now := r.env.Elapsed()
 	r.clock.AddReading(peer, received.clock, isForThisIncarnation, now)
 	r.loads.AddRoundTrip(peer, now-r.clock.GetMinSentAt(peer), now)

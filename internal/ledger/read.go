@@ -1,7 +1,10 @@
 package ledger
 
 import (
+	"slices"
 	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/fallowmere/hopgate/internal/ledger/clock"
 	"github.com/fallowmere/hopgate/internal/ledger/raftlog"
@@ -69,6 +72,28 @@ func (r *Replica) mayConfirmRead(context []byte) bool {
 		return reads.GetScope(context) == reads.ScopeRevisions && (r.isLeading() || poll.AcceptsRevisions())
 	}
 	return r.isLeading()
+}
+
+// deferRead keeps a follower's request until this leader serves. Otherwise a restarted follower would count as running
+// only after its next repeat, although the ledger serves and the next member may stop.
+func (r *Replica) deferRead(request *pb.Message) {
+	if r.node.IsLeader() {
+		isSuperseded := func(earlier *pb.Message) bool { return earlier.GetFrom() == request.GetFrom() }
+		r.deferredReads = append(slices.DeleteFunc(r.deferredReads, isSuperseded), request)
+	}
+}
+
+func (r *Replica) confirmDeferredReads() {
+	if len(r.deferredReads) == 0 || !r.isLeading() {
+		return
+	}
+	requests := r.deferredReads
+	r.deferredReads = nil
+	for _, request := range requests {
+		if r.mayConfirmRead(request.GetEntries()[0].GetData()) {
+			r.node.HandleMessage(request)
+		}
+	}
 }
 
 func (r *Replica) requestReadIndex(context []byte) {

@@ -89,3 +89,61 @@ func TestExcludedLeaderIsReplaced(t *testing.T) {
 	g.waitForSuccessor(excluded, 5*time.Second)
 	g.commitNext()
 }
+
+// startWithOwnLosses starts each of replicas with a declaration of its own, which the replica may end.
+func (g *testGroup) startWithOwnLosses(replicas ...*testReplica) (declarations []memberLosses) {
+	for _, replica := range replicas {
+		losses := memberLosses{}
+		losses.configure(&g.config)
+		g.config.EndMemberLoss = func(name string) { delete(losses, name) }
+		g.start(replica)
+		declarations = append(declarations, losses)
+	}
+	g.config.GetMemberLoss, g.config.EndMemberLoss = nil, nil
+	return declarations
+}
+
+// In even seeds the disks are empty. From seed 5 on, one survivor misses the recovery of the returning members.
+func TestMembersThatWereDeclaredLostRejoin(t *testing.T) {
+	runSeeds(t, 8, func(t *testing.T, seed uint64) {
+		g := newTestGroup(t, seed, 5, nil)
+		g.commitOnMajority()
+		lost, survivors := g.replicas[:2], g.replicas[2:]
+		for _, losses := range g.startWithOwnLosses(survivors...) {
+			losses[lost[0].name], losses[lost[1].name] = recovery.MemberLost, recovery.MemberLost
+		}
+		g.commitNext()
+		last := g.getOthers(lost[0], lost[1], g.findLeader())[0]
+		if seed > 4 {
+			g.world.Partition(getNames(last), getNames(lost...))
+		}
+		for _, replica := range lost {
+			if seed%2 == 0 {
+				replica.disk = storagetest.NewMemoryDisk(false)
+			}
+			g.start(replica)
+		}
+		g.checkConvergence()
+		g.world.Heal()
+		for _, replica := range g.getOthers(lost[0], lost[1], last) {
+			g.world.PowerOff(replica.name)
+		}
+		g.checkConvergence()
+	})
+}
+
+// Only one follower excludes the leader, which therefore stays.
+func TestExclusionLastsWhileTheMemberLeads(t *testing.T) {
+	t.Parallel()
+	g := newTestGroup(t, 1, 5, nil)
+	declarations := g.startWithOwnLosses(g.replicas...)
+	leader := g.waitForLeader()
+	losses := declarations[slices.Index(g.replicas, g.getOthers(leader)[0])]
+	losses[leader.name] = recovery.MemberExcluded
+	if g.world.RunFor(10 * time.Second); g.findLeader() != leader || len(losses) == 0 {
+		t.Fatalf("%s leads and the declaration is %v, expected %s to lead and to be excluded", g.findLeader().name, losses, leader.name)
+	}
+	g.world.Post(leader.name, leader.node.StepDown)
+	g.world.Partition(getNames(leader), getNames(g.getOthers(leader, g.getOthers(leader)[0])...))
+	g.waitUntil("end of the exclusion", 5*time.Second, func() bool { return len(losses) == 0 })
+}

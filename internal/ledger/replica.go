@@ -71,7 +71,7 @@ func NewReplica(env actor.Environment, config Config) *Replica {
 	r.uptime = uptime.New(r.env, r.group)
 	r.recovery = recovery.New(r.env, r.group, recovery.Config{
 		Disk: config.Disk, ForceRecovery: config.ForceRecovery, LostReplicas: config.LostReplicas, GetMemberLoss: config.GetMemberLoss,
-		SaveDroppedBlocks: config.SaveDroppedBlocks,
+		EndMemberLoss: config.EndMemberLoss, SaveDroppedBlocks: config.SaveDroppedBlocks,
 	}, recovery.Lifecycle{
 		Suspend: r.suspend, OpenSession: r.openSession, JoinRaft: r.startRaft, GetIncarnations: r.getIncarnations,
 		HandlePoll: func() { r.diskWitness.StartRound() },
@@ -215,6 +215,7 @@ func (r *Replica) advance() (hasMoreWork bool) {
 	if r.recovery.Update(r.clock, applied) {
 		r.notifyWatchers()
 	}
+	r.confirmDeferredReads()
 	r.reads.Advance()
 	r.confirmRunningMembers()
 	r.advanceProposer()

@@ -5,6 +5,8 @@ import (
 	"io"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/fallowmere/hopgate/internal/ledger/admissionscan"
 	"github.com/fallowmere/hopgate/internal/ledger/balancer"
 	"github.com/fallowmere/hopgate/internal/ledger/commit"
@@ -48,6 +50,8 @@ type session struct {
 	committer *commit.Committer
 	reads     *reads.Barriers
 	scan      *admissionscan.Scan
+	// deferredReads has the last pb.MsgReadIndex of each follower that this leader could not confirm yet.
+	deferredReads []*pb.Message
 	// diskWitness is nil once node has joined.
 	diskWitness *witness.Disk
 }

@@ -63,3 +63,60 @@ func TestKnownIssueQueuedAppendsOfAFormerLeaderDelayTheElection(t *testing.T) {
 	delay := g.world.Elapsed() - steppedDownAt
 	knownissue.Expect(t, delay > 2*time.Second, fmt.Sprintf("the election ends %s after the step-down", delay))
 }
+
+// limitInboundLink makes all frames to receiver share one link of bytesPerSecond, with an unbounded queue.
+func (g *testGroup) limitInboundLink(bytesPerSecond int, receiver *testReplica) {
+	var idleAt time.Duration
+	g.world.Filter = func(from, to string, frame []byte) bool {
+		if to == receiver.name {
+			idleAt = max(idleAt, g.world.Elapsed()) + time.Duration(len(frame))*time.Second/time.Duration(bytesPerSecond)
+			g.world.SetLinkDelay(from, to, idleAt-g.world.Elapsed())
+		}
+		return true
+	}
+}
+
+// congestInboundLink offers twice the capacity of the link to leader, apart from its followers' frames.
+func (g *testGroup) congestInboundLink(leader *testReplica) (stop func()) {
+	const bytesPerSecond, interval = 15_000, 20 * time.Millisecond
+	g.limitInboundLink(bytesPerSecond, leader)
+	frame := make([]byte, 2*bytesPerSecond/(time.Second/interval))
+	return g.repeat(interval, func() { g.world.Filter("client", leader.name, frame) })
+}
+
+func TestLeaderOnACongestedLinkHandsOver(t *testing.T) {
+	runSeeds(t, 8, func(t *testing.T, seed uint64) {
+		g, leader, stopLoad := newLoadedGroup(t, seed, func(config *Config) {
+			if seed <= 4 {
+				useOwnHosts(config)
+			}
+		})
+		stopCongestion := g.congestInboundLink(leader)
+		successor := g.waitForSuccessor(leader, 10*time.Second)
+		g.world.RunFor(10 * time.Second)
+		g.expectCode(g.submitNext(successor), "")
+		stopCongestion()
+		stopLoad()
+		g.world.Filter = nil
+		for _, other := range g.getOthers(leader) {
+			g.world.SetLinkDelay(other.name, leader.name, 0)
+		}
+		g.world.RunFor(30 * time.Second)
+		g.checkConvergence()
+	})
+}
+
+// The frames that arrive are on time, and a later acknowledgement replaces a lost one. The agents' frames have no such repair.
+func TestKnownIssueLeaderThatLosesInboundFramesStays(t *testing.T) {
+	t.Parallel()
+	g, leader, _ := newLoadedGroup(t, 1, useOwnHosts)
+	frameCounts := map[string]int{}
+	g.world.Filter = func(from, to string, _ []byte) bool {
+		if to == leader.name {
+			frameCounts[from]++
+		}
+		return to != leader.name || frameCounts[from]%2 == 0
+	}
+	hasMoved := g.world.RunUntil(func() bool { return !leader.node.IsLeader() }, 20*time.Second)
+	knownissue.Expect(t, !hasMoved, "a leader that loses half of its inbound frames stays for 20 s")
+}

@@ -48,11 +48,17 @@ func (r *Replica) receiveWitnessFrame(from string, frame []byte) error {
 }
 
 // confirmRunningMembers starts the read that uptime needs. Only a leader that serves confirms it, unless its machine is stopped.
+// Such a leader needs no read for itself.
 func (r *Replica) confirmRunningMembers() {
-	if !r.uptime.NeedsConfirmation() || !r.isServing() {
+	isLeaderUnrecorded := r.uptime.IsUnrecorded(r.group.Self) && r.isLeading() && !r.proposer.witnesses.IsBlocking()
+	if !isLeaderUnrecorded && !r.uptime.NeedsConfirmation() || !r.isServing() {
 		return
 	}
-	if machine, ok := r.machine.(statemachine.Witnessed); ok && !machine.IsStopped() {
+	switch machine, ok := r.machine.(statemachine.Witnessed); {
+	case !ok || machine.IsStopped():
+	case isLeaderUnrecorded:
+		r.uptime.RecordLeader()
+	default:
 		finish := r.uptime.ConfirmMembers()
 		r.Read(func(_ statemachine.Machine, err *ir.Error) {
 			if err == nil && !machine.IsStopped() && !r.proposer.witnesses.IsBlocking() {

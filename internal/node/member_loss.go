@@ -11,7 +11,7 @@ import (
 // maxLossRequestSize exceeds a netdir.LossDeclaration for all members of a ledger.
 const maxLossRequestSize = 4096
 
-// lostMember is one generation of a replica. A declaration ends with the revision that replaces it.
+// lostMember is one generation of a replica. A declaration ends with the revision that replaces it, or with its return.
 type lostMember struct {
 	name       string
 	generation uint32
@@ -23,6 +23,12 @@ func (n *node) getMemberLoss(name string) recovery.MemberLoss {
 		return loss.(recovery.MemberLoss)
 	}
 	return recovery.MemberPresent
+}
+
+// endMemberLoss implements ledger.Config.EndMemberLoss.
+func (n *node) endMemberLoss(name string) {
+	n.logger.Info("a member that was declared lost has returned", "member", name)
+	n.memberLosses.Delete(lostMember{name, n.getGeneration(name)})
 }
 
 // serveLossDeclaration serves netdir.LossPath.

@@ -124,7 +124,7 @@ func (n *node) newReplica(env actor.Environment, record *registry.Ledger, disk s
 		SavedTime: savedTime, AwaitsClockSync: awaitsClockSync,
 		Disk: disk, Keyring: n.Directory.GetProcessKeyring(n.Name), Verifier: n.signatures, ForceRecovery: n.ForceRecovery,
 		LostReplicas: n.LostReplicas, RestorePermits: n.newRestorePermits(record.Name), SaveDroppedBlocks: n.saveDroppedBlocks,
-		GetMemberLoss: n.getMemberLoss, IsDrained: n.isDrained.Load, LastResult: lastResult,
+		GetMemberLoss: n.getMemberLoss, EndMemberLoss: n.endMemberLoss, IsDrained: n.isDrained.Load, LastResult: lastResult,
 		Open: func(store statemachine.Store) (statemachine.Machine, error) {
 			machine, err := n.openGateway(record.ID, current, store)
 			if err != nil {

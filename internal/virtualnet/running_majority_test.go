@@ -23,6 +23,30 @@ func TestRollingRestartWithinTheFinalityDelayNeedsNoWitness(t *testing.T) {
 	n.waitForLeader(beta)
 }
 
+// Each restart takes away the quorum, so the restarted member wins some of the elections.
+func TestRollingRestartWithAMemberDownNeedsNoWitness(t *testing.T) {
+	n := startChain(t, 200, 5000)
+	n.exchangeMessages()
+	replicas := n.listReplicas(beta)
+	n.powerOff(append(slices.Clone(n.listReplicas(gamma)), replicas[3]))
+	restartedLeaderCount := 0
+	for index := range 15 {
+		name := replicas[index%3]
+		n.World.Crash(name)
+		n.World.RunFor(2 * time.Second)
+		n.Start(name)
+		n.waitUntil("the recovery of "+name, func() bool { return n.GetReplica(name).Peek() != nil })
+		n.waitForLeader(beta)
+		if n.GetLeader(beta) == name {
+			restartedLeaderCount++
+		}
+		n.World.RunFor(100 * time.Millisecond)
+	}
+	if restartedLeaderCount == 0 {
+		t.Error("no restarted member has won an election")
+	}
+}
+
 func TestRestartedLedgerDoesNotWaitForTheNeighbourOfAPendingLink(t *testing.T) {
 	n := startChain(t, 200, 200)
 	pending := *n.Registry.GetOutbound(alpha)[0].Link

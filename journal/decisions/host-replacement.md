@@ -30,7 +30,7 @@ The poll ends only if its originals intersect every majority, so the lost and th
 Here waiting gains nothing. With too few originals the group keeps waiting instead of entering an unverified term, so the old disk can still return.
 
 A member that is only cut off could collect an acknowledgement from a survivor that has already answered. So the declaration has two steps: all survivors drop its frames, and only then does any count it as lost.
-A survivor that restarts forgets the declaration, and the command repeats it. The rule has no Spin run of its own. `TestGroupRecoversWithoutLostMembersExactlyIfAnOriginalHasEveryBlock` runs every count of lost and
+A survivor that restarts forgets the declaration, and the command repeats it. It also [ends when the member returns](../bugs/operations/declared-lost-member-never-rejoins.md). The rule has no Spin run of its own. `TestGroupRecoversWithoutLostMembersExactlyIfAnOriginalHasEveryBlock` runs every count of lost and
 damaged holders of the last block, for 4 to 7 members.
 
 ## The drain

@@ -23,6 +23,8 @@ const (
 const (
 	maxLateTickCount     = 5
 	LateHandoverInterval = 30 * time.Second
+	// maxInboundDelay makes a tick late too. A planned handover cannot commit the log with much later acknowledgements.
+	maxInboundDelay = 2 * time.Second
 )
 
 // StallDetector decides when a leader is too slow to lead, and who succeeds it. Its checks run once per heartbeat
@@ -35,8 +37,9 @@ type StallDetector struct {
 	// The leader has been behind a follower at the applied height tickHeight for unappliedTickCount ticks.
 	tickHeight         uint64
 	unappliedTickCount int
-	// lateTickCount counts the consecutive late ticks. The leader last handed over for them in lateTerm.
+	// lateTickCount and congestedTickCount count the consecutive late ticks. The leader last handed over for them in lateTerm.
 	lateTickCount      int
+	congestedTickCount int
 	lateTerm           uint64
 	nextLateHandoverAt time.Duration
 }
@@ -47,7 +50,9 @@ func NewStallDetector(members *group.Group, node *consensus.Node) *StallDetector
 }
 
 // StartTerm is called on a new leader.
-func (d *StallDetector) StartTerm() { d.unappliedTickCount, d.lateTickCount = 0, 0 }
+func (d *StallDetector) StartTerm() {
+	d.unappliedTickCount, d.lateTickCount, d.congestedTickCount = 0, 0, 0
+}
 
 // RecordLogWrite follows each log write.
 func (d *StallDetector) RecordLogWrite() { d.stalledTickCount = 0 }
@@ -82,7 +87,27 @@ func (d *StallDetector) CheckLateness(lateness, now time.Duration) (isStalled bo
 		d.lateTickCount = 0
 		return false
 	}
-	if d.lateTickCount%maxLateTickCount != 0 || d.lateTerm != d.node.GetTerm() && now < d.nextLateHandoverAt {
+	return d.lateTickCount%maxLateTickCount == 0 && d.allowLateHandover(now)
+}
+
+// CheckInboundLink detects a link on which the frames of a majority of followers arrive too late to serve, and too often
+// for a step-down. It stays true, because only some ticks have a follower that counts as responsive.
+func (d *StallDetector) CheckInboundLink(getDelay func(*group.Member) time.Duration, now time.Duration) (isStalled bool) {
+	lateCount := 0
+	for _, peer := range d.group.Peers {
+		if d.node.GetFollower(peer).SilentTickCount <= consensus.MaxSilentTickCount && getDelay(peer) >= maxInboundDelay {
+			lateCount++
+		}
+	}
+	if d.congestedTickCount++; lateCount < d.group.Majority {
+		d.congestedTickCount = 0
+	}
+	return d.congestedTickCount >= maxLateTickCount && d.allowLateHandover(now)
+}
+
+// allowLateHandover applies LateHandoverInterval.
+func (d *StallDetector) allowLateHandover(now time.Duration) (isAllowed bool) {
+	if d.lateTerm != d.node.GetTerm() && now < d.nextLateHandoverAt {
 		return false
 	}
 	d.lateTerm, d.nextLateHandoverAt = d.node.GetTerm(), now+LateHandoverInterval

@@ -117,6 +117,10 @@ func (r *Recovery) receivePoll(peer *group.Member, reader *wire.Reader) error {
 	if err := reader.Finish(); err != nil {
 		return err
 	}
+	if isProbeRound(round) {
+		r.answerProbe(peer, round)
+		return nil
+	}
 	if term := r.config.Disk.GetResetTerm(); term > 0 {
 		r.env.Send(peer.Name, wire.AppendUint(r.group.StartFrame(peer, group.FrameExtendedLostData, 0), term))
 	} else if r.node.GetTerm() > 0 && r.config.Disk.HasLostData() {
@@ -132,8 +136,7 @@ func (r *Recovery) receivePoll(peer *group.Member, reader *wire.Reader) error {
 	} else if index < r.log.GetLast().Index {
 		kind, indexField = group.FrameExtendedPollReply, wire.AppendUint(nil, index)
 	}
-	frame := wire.AppendUint(wire.AppendUint(r.group.StartFrame(peer, kind, 0), round), r.node.GetTerm())
-	r.env.Send(peer.Name, append(wire.AppendBool(r.log.GetLast().Append(frame), r.isCurrent), indexField...))
+	r.env.Send(peer.Name, append(r.encodePollReply(peer, kind, round), indexField...))
 	if isFenceAsked && r.node.IsJoined() && r.node.IsLeader() {
 		r.peers[peer.Index].isFenceAsked = true
 		if r.peers[peer.Index].fenceIndex == 0 {
@@ -141,6 +144,12 @@ func (r *Recovery) receivePoll(peer *group.Member, reader *wire.Reader) error {
 		}
 	}
 	return nil
+}
+
+// encodePollReply returns the fields that all kinds of a poll's reply have.
+func (r *Recovery) encodePollReply(peer *group.Member, kind byte, round uint64) []byte {
+	frame := wire.AppendUint(wire.AppendUint(r.group.StartFrame(peer, kind, 0), round), r.node.GetTerm())
+	return wire.AppendBool(r.log.GetLast().Append(frame), r.isCurrent)
 }
 
 func (r *Recovery) receivePollReply(peer *group.Member, kind byte, reader *wire.Reader) error {

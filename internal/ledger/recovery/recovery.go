@@ -43,6 +43,7 @@ type Config struct {
 	ForceRecovery bool
 	LostReplicas  []string
 	GetMemberLoss func(name string) MemberLoss
+	EndMemberLoss func(name string)
 
 	SaveDroppedBlocks func([]DroppedBlock) error
 }
@@ -90,6 +91,8 @@ type peerState struct {
 	// fenceIndex is the first entry that this leader has created after the member asked to recover, or 0.
 	fenceIndex   uint64
 	isFenceAsked bool
+	// While the member is excluded, nextProbeAt is the monotonic time of its next probe. readmittedAt ended its last exclusion.
+	nextProbeAt, readmittedAt time.Duration
 }
 
 // New returns a recovery that needs Attach and StartIncarnation.

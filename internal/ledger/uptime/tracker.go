@@ -118,6 +118,14 @@ func (t *Tracker) RecordRunningMembers() {
 	}
 }
 
+// RecordLeader notes a leader that serves, without waiting for a block to be final, if the other running members prove
+// that the ledger has not been rolled back.
+func (t *Tracker) RecordLeader() {
+	if t.HasRunningMajority() {
+		t.RecordMember(t.group.Self)
+	}
+}
+
 // ReportRunning tells a new leader that this replica has run since a leader served. That leader may have restarted
 // itself, or have missed this replica's start.
 func (t *Tracker) ReportRunning() {
