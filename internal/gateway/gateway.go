@@ -40,6 +40,8 @@ type Config struct {
 	Protocols    protocol.Set
 	Applications []app.Application
 	Signatures   *signature.Verifier
+	// Bounds is zero outside the simulator.
+	Bounds block.Bounds
 	// DrawSample returns a number below limit that no neighbour can predict. It selects the upstream hops that a
 	// leader verifies at admission. If it is nil, they have a fixed interval.
 	DrawSample func(limit int) int
@@ -84,7 +86,7 @@ type Gateway struct {
 func Open(config Config, store statemachine.Store) (*Gateway, error) {
 	g := &Gateway{config: config}
 	g.block = block.NewContext(block.Config{
-		LedgerID: config.Ledger, Network: config.Genesis.Network(), Protocols: config.Protocols, Store: store,
+		LedgerID: config.Ledger, Network: config.Genesis.Network(), Protocols: config.Protocols, Store: store, Bounds: config.Bounds,
 	}, &g.state.contextState, &g.state.Shares.Refusals, g.state.Restore.AddLogOffset(store.Queue("refusals")))
 	if err := g.loadState(); err != nil {
 		return nil, err

@@ -44,7 +44,7 @@ func (s *simulation) startLastingFaults() (undo func()) {
 		}
 	}
 	stopFalseReports := func() {}
-	if s.plan.window != realWindow && s.drawChance(25) {
+	if s.hasLastingFalseReports = s.plan.window != realWindow && s.drawChance(25); s.hasLastingFalseReports {
 		s.count("fault/lasting_false_link_reports")
 		stopFalseReports = s.startFalseReports()
 	}

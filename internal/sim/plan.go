@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol/committee"
@@ -44,6 +45,7 @@ type plan struct {
 	hasSavedTime bool
 	// maxClockSkew bounds the constant offsets of the processes' clocks from true time.
 	maxClockSkew ir.Duration
+	bounds       block.Bounds
 }
 
 func (s *simulation) generatePlan() plan {
@@ -77,6 +79,7 @@ func (s *simulation) generatePlan() plan {
 	s.generateLinks(&p)
 	faults := drawPermutation(s, listFaults())
 	p.faults = faults[:3+s.random.IntN(len(faults)-2)]
+	p.bounds = s.drawBounds()
 	return p
 }
 

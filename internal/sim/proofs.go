@@ -85,6 +85,8 @@ func (s *simulation) checkProof(m *messageRecord, report *verifier.Report, err e
 		s.checkOutcome("a proof", m, report.Outcome.Verdict)
 	case s.audit.isExempt(m.id) && (code == ir.CodePruned || code == ir.CodeOutcomeUnknown):
 		s.count("exempt/proof_" + string(code))
+	case code == ir.CodePruned && s.isBeyondRetention(m):
+		s.count("proof/beyond_retention")
 	default:
 		s.fail(CheckProof, "%s: %v", s.formatMessage(m), err)
 	}

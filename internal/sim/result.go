@@ -25,6 +25,8 @@ const (
 	CheckCancellation    Check = "cancelled_without_request"
 	CheckRecovery        Check = "recovery_timeout"
 	CheckSettlement      Check = "settlement_timeout"
+	CheckSlowSettlement  Check = "slow_settlement"
+	CheckNeedlessExpiry  Check = "needless_expiry"
 	CheckConvergence     Check = "convergence_timeout"
 	CheckFinalState      Check = "final_state"
 	CheckProof           Check = "invalid_proof"

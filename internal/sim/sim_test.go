@@ -18,12 +18,13 @@ import (
 )
 
 var (
-	firstSeed   = flag.Uint64("sim.first", 1, "first seed of TestSeeds and TestSeedsReplayExactly")
-	seedCount   = flag.Uint64("sim.count", 24, "number of seeds of TestSeeds; TestSeedsReplayExactly replays every eighth")
-	seedStride  = flag.Uint64("sim.stride", 1, "run only every n-th of the seeds of TestSeeds")
-	isLogged    = flag.Bool("sim.log", false, "print the faults, the events and the processes' logs; use it with -sim.count=1")
-	seedTimeout = flag.Duration("sim.timeout", 10*time.Minute, "wall time after which one seed of TestSeeds counts as hanging")
-	finalCheck  = flag.String("sim.until", "", "stop TestSeeds at the first seed that fails this check")
+	firstSeed    = flag.Uint64("sim.first", 1, "first seed of TestSeeds and TestSeedsReplayExactly")
+	seedCount    = flag.Uint64("sim.count", 24, "number of seeds of TestSeeds; TestSeedsReplayExactly replays every eighth")
+	seedStride   = flag.Uint64("sim.stride", 1, "run only every n-th of the seeds of TestSeeds")
+	isLogged     = flag.Bool("sim.log", false, "print the faults, the events and the processes' logs; use it with -sim.count=1")
+	seedTimeout  = flag.Duration("sim.timeout", 10*time.Minute, "wall time after which one seed of TestSeeds counts as hanging")
+	rulesVersion = flag.Uint("sim.rules", 0, "rules version of the ledgers in TestSeeds; 0 is the newest")
+	finalCheck   = flag.String("sim.until", "", "stop TestSeeds at the first seed that fails this check")
 )
 
 func TestMain(m *testing.M) {
@@ -59,7 +60,7 @@ func TestSeeds(t *testing.T) {
 	longestByWindow := map[time.Duration]time.Duration{}
 	runSeeds(*seedStride, func(seed uint64) bool {
 		timer := time.AfterFunc(*seedTimeout, func() { panic(fmt.Sprintf("seed %d has not ended after %v", seed, *seedTimeout)) })
-		result := sim.Run(seed, log)
+		result := sim.RunWithOptions(seed, sim.Options{Log: log, RulesVersion: uint32(*rulesVersion)})
 		timer.Stop()
 		mutex.Lock()
 		defer mutex.Unlock()

@@ -25,6 +25,7 @@ type Config struct {
 	Network   ir.Hash
 	Protocols protocol.Set
 	Store     statemachine.Store
+	Bounds    Bounds
 }
 
 // State is the part of a Context that the gateway saves. The names of its fields are a disk format.

@@ -236,7 +236,7 @@ func (d *Destination) DrainWaiting() {
 	if d.mayHaveReady = d.hasReady(); !d.mayHaveReady {
 		return
 	}
-	remaining, limit := block.MaxDrainedPerBlock, block.WorkLimits[block.WorkWaiting]
+	remaining, limit := cmp.Or(d.block.Bounds.DrainedPerBlock, block.MaxDrainedPerBlock), block.WorkLimits[block.WorkWaiting]
 	if d.block.HasRulesV3() {
 		// While a channel has early messages, each arrival is early too, so more must leave than arrive. Those
 		// arrivals have left their budget of execution unused.

@@ -139,7 +139,8 @@ func (s *Scheduler) queueDropped(group *Group) {
 	if *next > dropped.Maximum() {
 		*next = 0
 	}
-	for _, sequence := range dropped.List(*next, max(minDroppedPerRound, int(dropped.GetCardinality()/droppedRoundCount))) {
+	count := max(cmp.Or(s.block.Bounds.DroppedPerRound, minDroppedPerRound), int(dropped.GetCardinality()/droppedRoundCount))
+	for _, sequence := range dropped.List(*next, count) {
 		s.block.Work.AddWork(block.KeyWork / 8)
 		group.moveMessage(group.findFlight(sequence), sequence, stateQueued)
 		*next = sequence + 1

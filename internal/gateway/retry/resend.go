@@ -150,6 +150,9 @@ func (s *Scheduler) resendInOrder(
 		return false
 	}
 	predecessor := message.DecodeHeader().Extension.Predecessor
+	if !group.IsSettlement {
+		predecessor = s.skipStoredPredecessors(stream, predecessor)
+	}
 	for !group.IsSettlement {
 		earlierGroup, earlierFlight, earlierRoute := s.findWaitingMessage(stream, predecessor, route)
 		if earlierGroup == nil {
@@ -165,7 +168,8 @@ func (s *Scheduler) resendInOrder(
 			return false
 		}
 	}
-	return s.resendMessage(stream, group, f, message, route.Path)
+	path := s.selectPathBehind(stream, group, message, predecessor, route)
+	return (path == route.Path || s.hasTokens(group.Owner, f, path)) && s.resendMessage(stream, group, f, message, path)
 }
 
 // findWaitingMessage returns the group, the flight and the route for the resend of sequence, if it needs one before
@@ -183,7 +187,8 @@ func (s *Scheduler) findWaitingMessage(
 	}
 	switch f := group.findFlight(sequence); {
 	case f.State == stateSent || f.State == stateStored || f.HasPassedStop || sequence < f.Next:
-	case group.needsResend(f) && !group.IsRouteStale:
+	case group.needsResend(f) && !group.IsRouteStale,
+		f.State == stateDropped && s.block.HasRulesV5() && group.ResendRoute.Path.Len() > 0 && !group.IsRouteStale:
 		return group, f, group.ResendRoute
 	case f.State.isInTransit() && s.getCondition(stream, f.Attempt.Path) <= s.getCondition(stream, successorRoute.Path):
 	case routing.IsAllowed(s.block.Registry, group.NewRouteRequest(s.block, stream.id), successorRoute.Path):

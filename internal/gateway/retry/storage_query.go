@@ -37,11 +37,11 @@ func (s *Scheduler) queryParked(stream *Stream, group *Group) (wake ir.Time) {
 			return now.Add(interval)
 		}
 	}
-	stored := group.collectSequences(stateStored)
-	for sequences := stored.List(0, ir.MaxAcknowledged); len(sequences) > 0; {
+	stored, length := group.collectSequences(stateStored), cmp.Or(s.block.Bounds.QueryLength, ir.MaxAcknowledged)
+	for sequences := stored.List(0, length); len(sequences) > 0; {
 		s.block.Work.AddWork(block.MessageWork + block.StepWork*len(sequences))
 		stream.messages.SendControl(ir.EncodeStorageQuery(sequences), path)
-		sequences = stored.List(sequences[len(sequences)-1]+1, ir.MaxAcknowledged)
+		sequences = stored.List(sequences[len(sequences)-1]+1, length)
 	}
 	if dropped := group.collectSequences(stateDropped); !dropped.IsEmpty() && group.Parked.RoundAt != now {
 		group.moveMessage(group.findFlight(dropped.Minimum()), dropped.Minimum(), stateQueued)

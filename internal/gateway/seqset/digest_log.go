@@ -133,10 +133,13 @@ func (d *DigestLog) Prefetch(sequence, count uint64) {
 }
 
 // Release drops records that are more than RetainedDigests below the watermark settled.
-func (d *DigestLog) Release(settled uint64) {
-	d.ReleasedThrough = settled - min(settled, RetainedDigests)
+func (d *DigestLog) Release(settled uint64) { d.ReleaseBeyond(settled, RetainedDigests) }
+
+// ReleaseBeyond is Release with retainedCount, which is above 0, for RetainedDigests.
+func (d *DigestLog) ReleaseBeyond(settled, retainedCount uint64) {
+	d.ReleasedThrough = settled - min(settled, retainedCount)
 	for runIndex, run := range d.runs {
-		if before := d.getLowestIndex(runIndex, d.ReleasedThrough+1); before-run.First() >= digestReleaseSize {
+		if before := d.getLowestIndex(runIndex, d.ReleasedThrough+1); before-run.First() >= min(digestReleaseSize, retainedCount) {
 			run.Release(before)
 		}
 	}

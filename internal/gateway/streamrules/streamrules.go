@@ -3,6 +3,7 @@ package streamrules
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/seqset"
@@ -64,8 +65,9 @@ const ResultOverhead = 32
 // ReleaseDigests does not count the sequences that a restored source skipped as settled messages. They would
 // release the digests of the lost blocks' messages, which the operator is about to reconcile.
 func ReleaseDigests(context *block.Context, digests *seqset.DigestLog, source ir.LedgerID, settled uint64) {
-	if settled%ir.IncarnationSpan >= seqset.RetainedDigests || context.GetSequenceOffset(source, settled) == 0 {
-		digests.Release(settled)
+	retainedCount := cmp.Or(context.Bounds.RetainedDigests, seqset.RetainedDigests)
+	if settled%ir.IncarnationSpan >= retainedCount || context.GetSequenceOffset(source, settled) == 0 {
+		digests.ReleaseBeyond(settled, retainedCount)
 	}
 }
 

@@ -1,0 +1,58 @@
+package retry
+
+import (
+	"github.com/fallowmere/hopgate/internal/gateway/backlog"
+	"github.com/fallowmere/hopgate/internal/gateway/block"
+	"github.com/fallowmere/hopgate/internal/routing"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// While its quota of early messages is full, a destination drops each resend that arrives before a predecessor's. A
+// channel then advances only to the first such resend per round trip. From rules version 5 on, a resend therefore leaves
+// after those of all earlier messages of its channel, and does not overtake them.
+
+// findInFlights returns the flight of sequence, or nil if it is 0, settled, past its deadline or without timers.
+func (s *Scheduler) findInFlights(stream *Stream, sequence uint64) *flight {
+	if sequence == 0 {
+		return nil
+	}
+	s.block.Work.AddWork(block.StepWork * len(stream.Groups))
+	if group := stream.FindGroup(sequence); group != nil && !group.IsSettlement {
+		return group.findFlight(sequence)
+	}
+	return nil
+}
+
+// skipStoredPredecessors returns the last message up to predecessor on its channel that the destination has not stored.
+// It passes at most maxPredecessorDepth.
+func (s *Scheduler) skipStoredPredecessors(stream *Stream, predecessor uint64) uint64 {
+	for depth := 0; depth < maxPredecessorDepth && s.block.HasRulesV5(); depth++ {
+		if f := s.findInFlights(stream, predecessor); f == nil || f.State != stateStored {
+			break
+		}
+		predecessor = stream.messages.LoadMessage(predecessor).DecodeHeader().Extension.Predecessor
+	}
+	return predecessor
+}
+
+// selectPathBehind returns the path for the resend of message. It is that of route, unless the resend would overtake an
+// attempt of predecessor on a usable path which is at most a round trip slower, and which message may take too.
+func (s *Scheduler) selectPathBehind(
+	stream *Stream, group *Group, message *backlog.Message, predecessor uint64, route routing.Route,
+) ir.Path {
+	if group.IsSettlement || !s.block.HasRulesV5() {
+		return route.Path
+	}
+	f := s.findInFlights(stream, predecessor)
+	if f == nil || f.State != stateSent || f.Attempt.Path == route.Path {
+		return route.Path
+	}
+	earlier := routing.Route{Path: f.Attempt.Path, Floor: routing.GetFloor(s.block.Registry, f.Attempt.Path)}
+	mayOvertake := stream.getSentTime(f, predecessor).Add(earlier.Floor+overdueSlackPerHop) >= s.block.Time.Add(route.Floor)
+	if mayOvertake && earlier.Floor <= route.Floor+s.GetRoundTrip(route.Path) &&
+		s.getCondition(stream, earlier.Path).isUsable() && s.canArriveInTime(stream, message, earlier) &&
+		routing.IsAllowed(s.block.Registry, group.NewRouteRequest(s.block, stream.id), earlier.Path) {
+		return earlier.Path
+	}
+	return route.Path
+}
