@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/fallowmere/hopgate/internal/gateway"
@@ -126,4 +127,16 @@ func TestDroppedMessagesFollowSoonAfterAnotherSourceFreesTheQuota(t *testing.T) 
 			f.expectVerdict(ir.VerdictExecuted, ids...)
 		})
 	}
+}
+
+func TestChannelOnTwoPathsRecoversAtAFullQuota(t *testing.T) {
+	f, pinned, unpinned := newFixture(t), newOrderedSend("c"), newOrderedSend("c")
+	f.reviseLedger(beta, func(ledger *registry.Ledger) { ledger.Limits.EarlyBytes = 2 << 10 })
+	pinned.Via, unpinned.Timeout = []ir.LedgerID{alpha, bypass, beta}, 10*ir.Minute
+	var ids []ir.MessageID
+	for _, result := range f.alpha.Execute(slices.Repeat([]ir.Operation{pinned, unpinned, unpinned, unpinned}, 30)...) {
+		ids = append(ids, result.Sent...)
+	}
+	f.Run(20 * ir.Second)
+	f.expectVerdict(ir.VerdictExecuted, ids...)
 }

@@ -13,7 +13,7 @@ import (
 // drawBounds returns small values, in half of the seeds, for the bounds that a run of a few hundred messages cannot reach.
 // A recorded run has none, because the gateway that replays it has none.
 func (s *simulation) drawBounds() block.Bounds {
-	if s.isRecording || s.options.OmitsDeadlinePhase || s.drawChance(50) {
+	if s.isRecording || s.drawChance(50) {
 		return block.Bounds{}
 	}
 	s.count("run/small_bounds")

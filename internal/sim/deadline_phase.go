@@ -41,7 +41,7 @@ type deadlinePhase struct {
 
 // runDeadlinePhase requires that no message expires, or stays unsettled, while its permanent path works.
 func (s *simulation) runDeadlinePhase() {
-	if s.plan.window == realWindow || len(s.result.Failures) > 0 || s.options.OmitsDeadlinePhase {
+	if s.plan.window == realWindow || len(s.result.Failures) > 0 {
 		return
 	}
 	s.loadDeadlineFlow()

@@ -115,7 +115,7 @@ func (s *Scheduler) resendByDeadline(candidates []*resendCandidate) {
 
 // resendNext resends or skips the message of c, and reports whether c may continue in this block.
 func (s *Scheduler) resendNext(c *resendCandidate) bool {
-	route, now := c.group.ResendRoute, s.block.Time
+	route, now := s.selectTimelyRoute(c.stream, c.group, c.message, c.group.ResendRoute), s.block.Time
 	if !c.group.IsSettlement && !s.canArriveInTime(c.stream, c.message, route) {
 		c.flight.Next = c.message.Sequence + 1
 		return true
@@ -133,6 +133,23 @@ func (s *Scheduler) resendNext(c *resendCandidate) bool {
 		window.Count++
 	}
 	return s.resendInOrder(c.stream, c.group, c.flight, c.message, route, 0)
+}
+
+// selectTimelyRoute returns route, or from rules version 5 on the group's preferred route if that is usable and only it
+// meets a deadline of message.
+func (s *Scheduler) selectTimelyRoute(stream *Stream, group *Group, message *backlog.Message, route routing.Route) routing.Route {
+	preferred := group.Preferred
+	if !s.block.HasRulesV5() || group.IsSettlement || group.NoPath != nil || group.IsRouteStale ||
+		preferred.Floor >= route.Floor || !s.getCondition(stream, preferred.Path).isUsable() {
+		return route
+	}
+	finalityDelay := s.block.Registry.GetLedger(stream.id.Destination).FinalityDelay
+	for _, deadline := range []ir.Time{message.First.Time.Add(group.getMinTimeout()), message.DecodeHeader().Deadline} {
+		if remaining := deadline.Sub(s.block.Time); remaining < route.Floor && remaining >= preferred.Floor-finalityDelay {
+			return preferred
+		}
+	}
+	return route
 }
 
 // canArriveInTime reports whether an attempt of message over route can precede its deadline at the destination.
@@ -163,6 +180,7 @@ func (s *Scheduler) resendInOrder(
 			next = earlierFlight.Sequences.List(earlierFlight.Next, 1)[0]
 		}
 		earlier := stream.messages.LoadMessage(next)
+		earlierRoute = s.selectTimelyRoute(stream, earlierGroup, earlier, earlierRoute)
 		if !s.resendInOrder(stream, earlierGroup, earlierFlight, earlier, earlierRoute, depth+1) ||
 			s.block.Work.IsSpent() || !s.hasTokens(group.Owner, f, route.Path) {
 			return false

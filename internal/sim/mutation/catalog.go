@@ -26,6 +26,7 @@ func listPromiseBugs() []Mutation {
 		receive = "internal/gateway/destination/receive.go"
 		chain   = "verifier/chain.go"
 	)
+	omitStorageQueries := editGateway("retry/check.go", "wake = min(wake, s.queryParked(stream, group))", "")
 	return []Mutation{
 		newMutation("no_replay_check", getCheck(audit.RuleDecidedTwice),
 			Edit{
@@ -93,7 +94,15 @@ func listPromiseBugs() []Mutation {
 		newMutation("no_probes", sim.CheckSettlement,
 			editGateway("retry/scheduler.go", "s.probePaths(stream, group)", "group.ProbeAt = ir.Never")),
 		newMutation("stored_message_never_resent", sim.CheckSettlement,
-			editGateway("retry/parked.go", "if !group.hasFlight(stateStored, stateDropped) || group.NoPath != nil {", "if true {")),
+			editGateway("retry/parked.go", "if !group.hasFlight(stateStored, stateDropped) || group.NoPath != nil {", "if true {"),
+			omitStorageQueries),
+		newMutation("deleted_message_not_reported", sim.CheckNeedlessExpiry,
+			editGateway("destination/waiting.go", "d.reportAbsence(stream, packet.Attempt.Path, header.ID.Sequence)", ""),
+			omitStorageQueries),
+		newMutation("deadline_not_inherited", sim.CheckNeedlessExpiry,
+			editGateway("retry/send.go", "s.trackPredecessor(stream, group, message.Sequence, predecessor)", "")),
+		newMutation("predecessor_digest_released", sim.CheckNeedlessExpiry,
+			editGateway("destination/binding.go", "d.getReleaseWatermark(stream)", "stream.SourceSettled")),
 		newMutation("withheld_attempt_never_made", sim.CheckSettlement,
 			editGateway("retry/flight.go", "s == stateQueued || s == stateWithheld", "s == stateQueued")),
 		newMutation("queue_stops_resends", sim.CheckSettlement,

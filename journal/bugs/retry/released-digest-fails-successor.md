@@ -22,5 +22,6 @@ comparison of digests is unchanged. A predecessor that a forged watermark has ma
 **Test.** `TestExecutedPredecessorIsConfirmedAfterALaterWatermark` (both cases fail under rules version 4), `TestReleaseBound…`.
 
 **Measured.** 2,000 ordered messages/s for 5 minutes on 80,000 channels, two ledgers of 4 replicas. With a window of 30 s and a timeout of 45 s, 0 of 599,999 failed.
+With the real window of 10 minutes and a timeout of 15, 0 of 599,997 failed. One run each.
 
 **Cost.** Four integers per stream. A destination keeps the digests of about one more round trip, at 36 bytes each.
