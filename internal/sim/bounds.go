@@ -17,10 +17,14 @@ func (s *simulation) drawBounds() block.Bounds {
 		return block.Bounds{}
 	}
 	s.count("run/small_bounds")
-	return block.Bounds{
+	bounds := block.Bounds{
 		RetainedDigests: drawElement[uint64](s, 1, 1, 8), DroppedPerRound: drawElement(s, 0, 2),
 		QueryLength: drawElement(s, 0, 3), DrainedPerBlock: drawElement(s, 0, 4),
 	}
+	if s.result.Seed%incidentSeedInterval == 2 { // See TestKnownIssueStolenKeysExecuteASuccessorWithoutItsPredecessor.
+		bounds.RetainedDigests = 0
+	}
+	return bounds
 }
 
 const (

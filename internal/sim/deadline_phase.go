@@ -52,9 +52,13 @@ func (s *simulation) runDeadlinePhase() {
 func (s *simulation) loadDeadlineFlow() {
 	p := &deadlinePhase{channelCount: drawElement(s, 1, 4, 20), workingAt: s.getTime()}
 	p.source, p.destination = s.drawFlow()
+	kind := drawElement(s, "no_fault", "full_application", "full_application", "lossy_hubs")
+	if alternates := s.plan.topology.Links[len(s.ledgers)-1:]; len(alternates) > 0 && s.drawChance(40) {
+		ends := requireValue(s.Registry.ResolveLedgers(drawPermutation(s, drawElement(s, alternates...).Between)))
+		kind, p.source, p.destination = "halted_alternates", s.getLedger(ends[0]), s.getLedger(ends[1])
+	}
 	p.floor, p.roundTrip = s.measurePermanentPath(p.source.id, p.destination.id)
 	duration := max(phaseDuration, 2*p.roundTrip.Std())
-	kind := drawElement(s, "no_fault", "full_application", "full_application", "lossy_hubs", "halted_alternates")
 	s.count("deadline_phase/" + kind)
 	s.logger.Info("the deadline phase starts", "kind", kind, "source", p.source.name, "destination", p.destination.name)
 	switch p.spareTime = recoveryRoundTrips * p.roundTrip; kind {
@@ -66,7 +70,7 @@ func (s *simulation) loadDeadlineFlow() {
 		s.dropPackets(duration / 2)
 		p.workingAt = s.getTime().Add(ir.Duration((duration / 2).Milliseconds()))
 	default:
-		defer s.haltAlternatesTwice()()
+		defer s.haltAlternatesTwice(p)()
 		p.spareTime = p.roundTrip + faultFreeSpareTime
 	}
 	if limitedTime, isLimited := s.getLimitedTime(p.roundTrip); isLimited {
@@ -137,9 +141,11 @@ func (s *simulation) dropPackets(duration time.Duration) {
 
 // haltAlternatesTwice halts the alternate links, lets them resume, and halts them until the returned function is called.
 // A source takes that relapse for a sign of delay.
-func (s *simulation) haltAlternatesTwice() (resume func()) {
+func (s *simulation) haltAlternatesTwice(p *deadlinePhase) (resume func()) {
 	for _, isHalted := range []bool{true, false} {
 		s.adversary.areAlternatesHalted = isHalted
+		user := s.getUser(p.source) // An idle link is not reported.
+		s.submitOperations(user, s.newAuditedSend(user, s.newInboxSend(p.destination.id, "")))
 		s.World.RunFor(maxFaultDuration)
 	}
 	s.adversary.areAlternatesHalted = true

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"log/slog"
+	"strings"
 
 	"github.com/fallowmere/hopgate/apps/inbox"
 	"github.com/fallowmere/hopgate/event"
@@ -48,6 +49,9 @@ func (s *simulation) recordEvent(machine *monitoredMachine, block *blockRecord, 
 		s.count("run/resolutions")
 	case event.Refused:
 		s.count("refused/" + string(e.Refusal.Err.Code))
+		if err := e.Refusal.Err; strings.Contains(err.Detail, "digest of the predecessor") && s.rollback == nil && s.theft == nil {
+			s.fail(CheckPredecessor, "%s has refused %s: %s", l.name, s.Registry.FormatMessageID(e.ID), err.Detail)
+		}
 	case event.Claimed:
 		l.clock.claims[*e.Claim] = block.admittedAt
 	case event.Accepted:

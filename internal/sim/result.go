@@ -27,6 +27,7 @@ const (
 	CheckSettlement      Check = "settlement_timeout"
 	CheckSlowSettlement  Check = "slow_settlement"
 	CheckNeedlessExpiry  Check = "needless_expiry"
+	CheckPredecessor     Check = "predecessor_unconfirmed"
 	CheckConvergence     Check = "convergence_timeout"
 	CheckFinalState      Check = "final_state"
 	CheckProof           Check = "invalid_proof"

@@ -101,7 +101,7 @@ func listPromiseBugs() []Mutation {
 			omitStorageQueries),
 		newMutation("deadline_not_inherited", sim.CheckNeedlessExpiry,
 			editGateway("retry/send.go", "s.trackPredecessor(stream, group, message.Sequence, predecessor)", "")),
-		newMutation("predecessor_digest_released", sim.CheckNeedlessExpiry,
+		newMutation("predecessor_digest_released", sim.CheckPredecessor,
 			editGateway("destination/binding.go", "d.getReleaseWatermark(stream)", "stream.SourceSettled")),
 		newMutation("withheld_attempt_never_made", sim.CheckSettlement,
 			editGateway("retry/flight.go", "s == stateQueued || s == stateWithheld", "s == stateQueued")),
