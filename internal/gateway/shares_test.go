@@ -76,18 +76,21 @@ func TestOneClientCanHoldTheReferenceBacklogOnOneLink(t *testing.T) {
 func TestLargePoliciesOfOneClientLeaveRoomInThePool(t *testing.T) {
 	t.Parallel()
 	f := newBudgetFixture(t, 1)
-	sends := buildOperations(250, func(index int) *ir.Send {
-		send := newDistinctSend(hub, index)
-		send.Policy.Protocols = append(slices.Repeat([]string{fmt.Sprintf("%064d", 0)}, 63), "committee")
+	sends := buildOperations(1000, func(index int) *ir.Send {
+		send := newDistinctSend([]ir.LedgerID{hub, beta, gamma, bypass}[index/250], index)
+		send.Policy.Protocols = append(slices.Repeat([]string{"light_client"}, 63), "committee")
 		return send
 	})
-	f.hub.IsDown = true
-	_, refusal := f.executeHeavy(sends...)
+	f.hub.IsDown, f.GetLedger("bypass").IsDown = true, true
+	var refusal *ir.Error
+	for chunk := range slices.Chunk(sends, 250) {
+		_, refusal = f.executeHeavy(chunk...)
+	}
 	expectCode(t, refusal, ir.CodeBacklogFull)
 	expectCode(t, f.alpha.Execute(sends[:20]...)[19].Err, "")
-	f.hub.IsDown = false
+	f.hub.IsDown, f.GetLedger("bypass").IsDown = false, false
 	f.Finish(ir.Minute)
-	_, refusal = f.executeHeavy(sends[100:]...)
+	_, refusal = f.executeHeavy(sends[750:]...)
 	expectCode(t, refusal, "")
 }
 

@@ -41,17 +41,18 @@ func (group *Group) getMinTimeout() ir.Duration {
 }
 
 // trackPredecessor follows the addition of sequence to group. A channel within one group needs nothing, because the
-// timeout of that group includes the new message's.
-func (s *Scheduler) trackPredecessor(stream *Stream, group *Group, sequence, predecessor uint64) {
+// timeout of that group includes the new message's, unless that message isSent and passes withheld ones.
+func (s *Scheduler) trackPredecessor(stream *Stream, group *Group, sequence, predecessor uint64, isSent bool) {
 	if predecessor == 0 || !s.block.HasRulesV5() {
 		return
 	}
 	inheritance := &group.Inheritance
-	if !inheritance.HasOuterPredecessors && (group.Unsettled.Contains(predecessor) || stream.FindGroup(predecessor) == nil) {
-		return
+	if !inheritance.HasOuterPredecessors && !group.Unsettled.Contains(predecessor) {
+		inheritance.HasOuterPredecessors = stream.FindGroup(predecessor) != nil
 	}
-	inheritance.HasOuterPredecessors = true
-	inheritance.Successors.Add(sequence)
+	if inheritance.HasOuterPredecessors || isSent && group.hasFlight(stateWithheld) {
+		inheritance.Successors.Add(sequence)
+	}
 }
 
 // propagateDeadlines gives the deadlines of the group's Successors to their predecessors, until the budget is spent.
@@ -91,6 +92,11 @@ func (s *Scheduler) inheritDeadline(stream *Stream, sequence uint64, deadline ir
 			group = s.moveToUrgentGroup(stream, group, message, header.Deadline)
 		}
 		group.Inheritance.MinTimeout, group.CheckAt = min(timeout, group.getMinTimeout()), s.block.Time
+	}
+	// Whether a message waits behind a stop is the one choice that is made only once, when it is saved.
+	if f, path := group.findFlight(sequence), message.First.Path; f.State == stateWithheld && path == group.Route.Path &&
+		s.getCondition(stream, path) == conditionDown && !s.isBehindLastingStop(stream, path, deadline) {
+		s.resendMessage(stream, group, f, message, path)
 	}
 	return header.Extension.Predecessor
 }

@@ -54,3 +54,23 @@ func TestPredecessorOutlivesTheDeadlineThatItInherits(t *testing.T) {
 		t.Error("the successor has not expired")
 	}
 }
+
+func TestWithheldPredecessorIsSentWithASuccessorThatCannotWaitForAProbe(t *testing.T) {
+	for name, timeout := range map[string]ir.Duration{"another group": ir.Hour, "the same group": 16383} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.reportFault(ir.LinkStalled, 0, "hub", "twin", "far")
+			f.runBlocks(2 * ir.Second)
+			f.saveMessage(timeout, 0) // Probes take it.
+			first := f.saveMessage(timeout, 0)
+			if actual := f.describeMessage(first); actual != "withheld:" {
+				t.Fatalf("the predecessor is %q, expected it to be withheld", actual)
+			}
+			successor := f.saveMessage(9*ir.Second, first)
+			f.runBlocks(2 * blockInterval)
+			if len(f.attempts[successor-1]) == 0 || len(f.attempts[first-1]) == 0 {
+				t.Errorf("the messages are %q and %q, expected an attempt of each", f.describeMessage(first), f.describeMessage(successor))
+			}
+		})
+	}
+}

@@ -44,7 +44,7 @@ func (s *Scheduler) AddMessage(stream *Stream, group *Group, message *backlog.Me
 	s.state.Budget.Sends.addCost(getResendCost(message), now)
 	group.Unsettled.Add(message.Sequence)
 	group.Expiry.add(s.block.ScheduleAt(deadline+1), deadline.Sub(now))
-	s.trackPredecessor(stream, group, message.Sequence, predecessor)
+	s.trackPredecessor(stream, group, message.Sequence, predecessor, state == stateSent)
 	flightCount := len(group.Flights)
 	group.openFlight(state, inspect.AttemptStatus{Number: 1, Path: message.First.Path}).Sequences.Add(message.Sequence)
 	switch {

@@ -100,7 +100,7 @@ func listPromiseBugs() []Mutation {
 			editGateway("destination/waiting.go", "d.reportAbsence(stream, packet.Attempt.Path, header.ID.Sequence)", ""),
 			omitStorageQueries),
 		newMutation("deadline_not_inherited", sim.CheckNeedlessExpiry,
-			editGateway("retry/send.go", "s.trackPredecessor(stream, group, message.Sequence, predecessor)", "")),
+			editGateway("retry/send.go", "s.trackPredecessor(stream, group, message.Sequence, predecessor, state == stateSent)", "")),
 		newMutation("predecessor_digest_released", sim.CheckPredecessor,
 			editGateway("destination/binding.go", "d.getReleaseWatermark(stream)", "stream.SourceSettled")),
 		newMutation("withheld_attempt_never_made", sim.CheckSettlement,

@@ -14,7 +14,10 @@ all older messages. Moving it to the successor's group would forbid the detours 
 (`retry/inheritance.go`). Every choice reads `getMinTimeout`, so none needs a case for channels. Expiry and the slowest allowed path still follow the
 message's own deadline. The walk along the channel runs in the timers' budget.
 
-**Test.** `TestPredecessorsInheritADeadlineAndOtherChannelsDoNot` (three cases, which fail under rules version 4), `TestPredecessorOutlivesTheDeadlineThatItInherits`.
+The simulator then found an eighth choice, which is made only at the save: a predecessor stayed withheld behind a reported stop while its successor was sent because
+it could not wait for a probe. The walk now repeats that choice with the inherited deadline.
+
+**Test.** `TestWithheldPredecessorIsSentWithASuccessorThatCannotWaitForAProbe`, `TestPredecessorsInheritADeadlineAndOtherChannelsDoNot` (three cases, which fail under rules version 4), `TestPredecessorOutlivesTheDeadlineThatItInherits`.
 
 **Cost.** A lookup per ordered message while its channel stays in one group. Otherwise two loads per message, and up to twice as many groups.
 A predecessor stays urgent after its successor has expired.
