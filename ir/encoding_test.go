@@ -36,6 +36,7 @@ func newTransactions() []ir.Transaction {
 	return []ir.Transaction{
 		newClientTransaction(),
 		&ir.Delivery{Link: 2, Sequence: 3, Checkpoint: ir.Checkpoint{Ledger: 1, Height: 2, Time: 3}, Evidence: []byte{1}, Proof: []byte{1}, PacketsRoot: ir.Hash{4}, Body: []byte{5}},
+		&ir.Delivery{Link: 2, Sequence: 3, Checkpoint: ir.Checkpoint{Ledger: 1, Height: 2, Time: 3}, Evidence: []byte{1}, Proof: []byte{1}, Body: []byte{5}, Certificate: []byte{6}},
 		&ir.CursorTransaction{Cursor: ir.Cursor{Link: 3, Sequence: 4}, Certificate: sampleQuorum},
 		&ir.SkipTransaction{Start: ir.OutboxStart{Link: 3, Sequence: 4}, Certificate: sampleQuorum},
 		&ir.ProtocolTransaction{Link: 2, Body: []byte("claim")},

@@ -76,7 +76,7 @@ func (h *History) readPart(network Hash, reader *wire.Reader) ([]*Packet, error)
 	if bundle := reader.Bytes(MaxBatchSize); len(bundle) > 0 {
 		return DecodeBundle(network, bundle)
 	}
-	delivery := readDeliveryTransaction(reader)
+	delivery := LinkedFormat.readDeliveryTransaction(reader)
 	if reader.Err() != nil {
 		return nil, reader.Err()
 	}

@@ -33,6 +33,7 @@ const (
 	transactionFence
 	transactionLinkReport
 	transactionLoadReport
+	transactionCertifiedDelivery
 )
 
 func startTransaction(kind transactionKind, capacity int) []byte {
@@ -51,11 +52,13 @@ func (f DeliveryFormat) DecodeTransaction(encoded []byte) (transaction Transacti
 	}
 	reader := wire.NewReader(encoded)
 	reader.Version(Version)
-	switch kind := readEnum(reader, transactionLoadReport); kind {
+	switch kind := readEnum(reader, transactionCertifiedDelivery); kind {
 	case transactionClient, transactionKeyedClient, transactionScopedClient:
 		transaction = readClientTransaction(reader, kind)
 	case transactionDelivery:
 		transaction = f.readDelivery(reader)
+	case transactionCertifiedDelivery:
+		transaction = f.readCertifiedDelivery(reader)
 	case transactionCursor:
 		transaction = &CursorTransaction{Cursor: Cursor{Link: ReadLinkID(reader), Sequence: reader.Uint()}, Certificate: ReadQuorum(reader)}
 	case transactionProtocol:

@@ -8,7 +8,9 @@ func IsClientTransaction(encoded []byte) bool {
 }
 
 // IsDeliveryTransaction reports whether encoded has the kind of a Delivery. It reads only the version and the kind.
-func IsDeliveryTransaction(encoded []byte) bool { return hasKind(encoded, transactionDelivery) }
+func IsDeliveryTransaction(encoded []byte) bool {
+	return hasKind(encoded, transactionDelivery, transactionCertifiedDelivery)
+}
 
 func hasKind(encoded []byte, kinds ...transactionKind) bool {
 	return len(encoded) >= 2 && encoded[0] == Version && slices.Contains(kinds, transactionKind(encoded[1]))

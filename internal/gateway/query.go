@@ -50,7 +50,11 @@ func (g *Gateway) GetStreamEnds(destination ir.LedgerID) ir.StreamEnds {
 
 // ListWitnessedCheckpoints implements linkquery.Server.
 func (g *Gateway) ListWitnessedCheckpoints(id ir.LedgerID) [][]byte {
-	return g.witness.ListWitnessedCheckpoints(id)
+	verified := g.witness.ListWitnessedCheckpoints(id)
+	if len(verified) == 0 {
+		return nil // The first one stands for the newest.
+	}
+	return append(verified, g.witness.ListLateCertificates(id)...)
 }
 
 // GetInbound implements linkquery.Server.

@@ -72,6 +72,9 @@ func (l *link) setActive(isActive bool) {
 	l.clearQueue()
 	l.isActive, l.isSynced, l.isStalled = isActive, false, false
 	l.sender.updateSubscription()
+	if isActive {
+		l.sender.witnessFeed.compareAgain(l.profile.To.ID)
+	}
 	l.requestPoll()
 }
 
@@ -147,6 +150,7 @@ func (l *link) submit(delivery *ir.Delivery) {
 		case err.Code != ir.CodeDuplicateBatch:
 			l.handleRefusal(err)
 		case !isRepeat:
+			l.sender.witnessFeed.compareAgain(l.profile.To.ID)
 			l.handleContention()
 		}
 	})

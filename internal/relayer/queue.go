@@ -84,7 +84,10 @@ func (l *link) requestEvidence(waiting *entry) {
 		Done: func(evidence []byte, err *ir.Error) {
 			now := l.host.Env.Elapsed()
 			if err == nil {
-				waiting.delivery.Evidence = evidence
+				waiting.delivery.Evidence, waiting.delivery.Certificate = evidence, nil
+				if current := l.host.Registry(); current.GetLedger(l.profile.To.ID).HasRulesV5() && l.receiver.ledger.Revision >= current.Revision() {
+					waiting.delivery.Certificate = waiting.request.Certificate
+				}
 				waiting.isReady = true
 				l.readyAt = now
 				l.advance()

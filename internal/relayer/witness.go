@@ -81,6 +81,12 @@ func (f *witnessFeed) getNeighbour(id ir.LedgerID) *fedNeighbour {
 	return f.neighbours[id]
 }
 
+// compareAgain follows batches that another relayer has brought to the neighbour with id. They may be of lost blocks.
+func (f *witnessFeed) compareAgain(id ir.LedgerID) {
+	neighbour := f.getNeighbour(id)
+	neighbour.isCompared, neighbour.submitted = false, nil
+}
+
 // submitTo reports whether the neighbour with id lacked the newest checkpoint.
 func (f *witnessFeed) submitTo(id ir.LedgerID) bool {
 	switch neighbour := f.getNeighbour(id); {

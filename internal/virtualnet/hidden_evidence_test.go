@@ -11,31 +11,60 @@ import (
 	"github.com/fallowmere/hopgate/protocol/optimistic"
 )
 
-// stopsAfterDelayedBatch reports whether alpha stops if beta accepts its lost batch delay after the restart.
-func stopsAfterDelayedBatch(t *testing.T, protocol string, delay time.Duration) bool {
+func TestRelayerThatStartsAfterAVeryLateLostBatchStopsTheLedger(t *testing.T) {
+	t.Parallel()
+	n, delayed := rollBackWithDelayedBatch(t, "committee")
+	n.World.RunFor(10 * time.Minute)
+	n.requireCode("", beta, delayed)
+	n.startAll(n.listRelayers())
+	n.waitUntil("alpha stops", n.isAlphaStopped)
+	n.requireStop()
+	n.requireServiceAfterRestore()
+}
+
+// stopsAfterVeryLateBatch reports whether alpha stops if beta accepts its lost batch long after the restart, while the
+// relayers run, and alpha then makes a batch with the same sequence.
+func stopsAfterVeryLateBatch(t *testing.T, protocol string) bool {
 	t.Helper()
 	n, delayed := rollBackWithDelayedBatch(t, protocol)
-	if delay > 0 {
-		n.callAlpha()
-		n.Start(n.GetLeader(alpha))
-		n.World.RunFor(delay)
-	}
+	n.startAll(n.listRelayers())
+	n.World.RunFor(10 * time.Minute)
 	n.requireCode("", beta, delayed)
+	n.submitTransaction(alpha, n.signSend(alpha, "other"))
 	return n.World.RunUntil(n.isAlphaStopped, time.Minute)
 }
 
-func TestKnownIssueLateLostBatchOfACommitteeDoesNotStopTheLedger(t *testing.T) {
+func TestRelayerThatFindsItsBatchConsumedByAVeryLateLostOneStopsTheLedger(t *testing.T) {
 	t.Parallel()
-	isStopped := stopsAfterDelayedBatch(t, "committee", 0)
-	isStoppedLater := stopsAfterDelayedBatch(t, "committee", 50*time.Second)
-	knownissue.Expect(t, !isStopped && !isStoppedLater,
-		"a ledger serves although its neighbour has accepted a committee's batch of a lost block after the restart")
+	if !stopsAfterVeryLateBatch(t, "committee") {
+		t.Fatal("alpha serves, expected the certificate in the lost batch to stop it")
+	}
 }
 
 func TestKnownIssueLostBatchThatArrivesAfterAMinuteDoesNotStopTheLedger(t *testing.T) {
 	t.Parallel()
-	knownissue.Expect(t, !stopsAfterDelayedBatch(t, "light_client", 2*time.Minute),
-		"a ledger serves although its neighbour has accepted a batch of a lost block long after the restart")
+	knownissue.Expect(t, !stopsAfterVeryLateBatch(t, "light_client"),
+		"a ledger serves although its neighbour has accepted a light client's batch of a lost block long after the restart")
+}
+
+func TestFalseCertificateInAForgedBatchStopsNoLedger(t *testing.T) {
+	t.Parallel()
+	n, outageTime := startWithRestartedAlpha(t, "committee")
+	forged := n.newForgedDelivery(outageTime)
+	certificate := n.forgeCertificate(alpha, ir.Checkpoint{Ledger: alpha, Height: 1})
+	forged.Certificate = certificate.Append(nil)
+	n.requireCode("", beta, forged)
+	n.World.RunFor(2 * time.Second)
+	n.startAll(n.listRelayers())
+	n.World.RunFor(10 * time.Second)
+	height := n.getOverview(alpha).Height
+	if n.World.RunUntil(n.isAlphaStopped, 20*time.Second) {
+		t.Fatal("alpha stops although it lost no block, and its validators' keys are not stolen")
+	}
+	if addedCount := n.getOverview(alpha).Height - height; addedCount > 5 {
+		t.Errorf("the idle alpha has made %d blocks in 20 s, expected it to check the certificate once", addedCount)
+	}
+	n.callAlpha()
 }
 
 func TestKnownIssueLaterBatchesEvictALostBatch(t *testing.T) {
@@ -154,4 +183,18 @@ links: [{between: [alpha, beta], protocol: light_client}, {between: [alpha, gamm
 	n.startAll(n.listReplicas(gamma))
 	n.waitUntil("alpha stops", n.isAlphaStopped)
 	n.requireStop()
+}
+
+func TestDeliveryWithACertificateNeedsRulesV5(t *testing.T) {
+	t.Parallel()
+	n := startPairWithRules(t, 4)
+	n.exchangeMessages()
+	delivery := n.withholdBatch()
+	if len(delivery.Certificate) > 0 {
+		t.Fatal("the relayer has added a certificate under rules version 4")
+	}
+	delivery.Certificate = []byte{1}
+	n.requireCode(ir.CodeUnavailable, beta, delivery)
+	delivery.Certificate = nil
+	n.requireCode("", beta, delivery)
 }

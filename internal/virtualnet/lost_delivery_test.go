@@ -53,22 +53,24 @@ func (n *pair) requireNoForeignVerdict(id ir.MessageID) {
 }
 
 func TestLostBatchThatArrivesAfterTheWitnessAnswerStopsTheLedger(t *testing.T) {
-	for _, delay := range []time.Duration{0, 50 * time.Second} {
-		t.Run(fmt.Sprintf("delay=%v", delay), func(t *testing.T) {
-			t.Parallel()
-			n, delayed := rollBackWithDelayedBatch(t, "light_client")
-			if delay > 0 {
-				n.callAlpha()
-				n.Start(n.GetLeader(alpha)) // Its successor does not wait, and must continue the poll.
-				n.World.RunFor(delay)
-			}
-			n.requireCode("", beta, delayed)
-			n.World.RunFor(time.Second)
-			n.requireStop()
-			n.Start(n.GetLeader(alpha))
-			n.requireStop()
-			n.requireServiceAfterRestore()
-		})
+	for _, protocol := range []string{"light_client", "committee"} {
+		for _, delay := range []time.Duration{0, 50 * time.Second} {
+			t.Run(fmt.Sprintf("%s/delay=%v", protocol, delay), func(t *testing.T) {
+				t.Parallel()
+				n, delayed := rollBackWithDelayedBatch(t, protocol)
+				if delay > 0 {
+					n.callAlpha()
+					n.Start(n.GetLeader(alpha)) // Its successor does not wait, and must continue the poll.
+					n.World.RunFor(delay)
+				}
+				n.requireCode("", beta, delayed)
+				n.World.RunFor(time.Second)
+				n.requireStop()
+				n.Start(n.GetLeader(alpha))
+				n.requireStop()
+				n.requireServiceAfterRestore()
+			})
+		}
 	}
 }
 
@@ -111,6 +113,7 @@ func TestLostBatchThatStopsNoLedgerGivesNoForeignVerdict(t *testing.T) {
 	t.Parallel()
 	for _, delay := range []time.Duration{0, 2 * time.Minute} {
 		n, delayed := rollBackWithDelayedBatch(t, "committee")
+		delayed.Certificate = nil // A relayer need not add it.
 		n.World.RunFor(delay)
 		if err := n.submitTransaction(beta, delayed).Err; err != nil {
 			t.Fatalf("beta refuses the delayed batch: %v", err)
@@ -181,6 +184,10 @@ func TestLostBatchEndsTheServiceOfASuccessorThatFollowsASkipAtOnce(t *testing.T)
 
 // forgeDeliveryAt makes beta accept a batch of a block that alpha never had, with blockTime.
 func (n *pair) forgeDeliveryAt(blockTime ir.Time) {
+	n.requireCode("", beta, n.newForgedDelivery(blockTime))
+}
+
+func (n *pair) newForgedDelivery(blockTime ir.Time) *ir.Delivery {
 	link := n.getAlphaProfile().ID
 	sequence := n.GetGateway(beta).GetInbound(link).Admitted + 1
 	position := forge.Position{Sequence: sequence, Height: 1e6 + sequence, Time: blockTime}
@@ -188,7 +195,7 @@ func (n *pair) forgeDeliveryAt(blockTime ir.Time) {
 	packet := ir.NewPacket(n.Registry.Network(), []byte("header"), nil, attempt)
 	delivery, err := n.newForge().Deliver(link, position, packet)
 	n.requireNoError(err)
-	n.requireCode("", beta, delivery)
+	return delivery
 }
 
 // startWithRestartedAlpha returns a pair whose alpha has just restarted on its own disks, and a time of that outage.

@@ -39,6 +39,7 @@ func (s source) GetEvidence(request *agent.Request) {
 				// The attestors may have refused the certificate.
 				s.host.DiscardCertificate(request.Checkpoint)
 			}
+			request.Certificate = certificate.Append(nil)
 			request.Finish(committee.EncodeEvidence(attestors), err)
 		})
 	})

@@ -125,7 +125,9 @@ func (c *Controller) admitTransaction(encoded []byte, now ir.Time, mayDefer bool
 				err = c.admitClientTransaction(transaction, work, now, false)
 			}
 		case *ir.Delivery:
-			if err = c.checkDelivery(batch, &prepared, transaction, now, mayDefer); err == nil {
+			if len(transaction.Certificate) > 0 && !c.parts.Block.HasRulesV5() {
+				err = ir.Errorf(ir.CodeUnavailable, "a delivery with a certificate needs rules version 5, which is not active")
+			} else if err = c.checkDelivery(batch, &prepared, transaction, now, mayDefer); err == nil {
 				timing, work = c.admitDelivery(transaction, now)
 				if mayDefer && len(batch.ListSignatures()) > 0 {
 					deferred := c.deferCheck(batch, prepared, transaction, now)

@@ -42,6 +42,8 @@ type acceptedStatement struct {
 	AcceptedAt  ir.Time
 	// Earlier is empty unless Origin is originDelivery or, from rules version 5 on, originProtocol.
 	Earlier earlierDeliveries `json:",omitzero"`
+	// LateCertificate is the result of encodeLateCertificate.
+	LateCertificate []byte `json:",omitzero"`
 	// Claim is zero unless Origin is originProtocol.
 	Claim claimDetails `json:",omitzero"`
 }
@@ -79,6 +81,9 @@ func (e *Evidence) retainStatement(retained *acceptedStatements, verified *Trans
 	added.Incarnation = e.block.Registry.GetLedger(added.Ledger).Incarnation
 	if checkpoint, ok := statement.(ir.Checkpoint); ok {
 		added.Height, added.Time = checkpoint.Height, checkpoint.Time
+	}
+	if delivery, ok := verified.Decoded.(*ir.Delivery); ok {
+		added.LateCertificate = e.encodeLateCertificate(delivery, verified.Checkpoint, now)
 	}
 	index := retained.findKey(&added)
 	if index < 0 {

@@ -34,6 +34,8 @@ type admittedEvidence struct {
 	undecodedHeight uint64
 	// blockTimes has the times of the blocks that were in the log when the view was built, by height.
 	blockTimes map[uint64]ir.Time
+	// offeredCertificates has the late certificates that this leader has included.
+	offeredCertificates []string
 }
 
 // Chain is the parts against which an Evidence checks a statement about this ledger. It only reads them.

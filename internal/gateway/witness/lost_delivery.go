@@ -16,7 +16,7 @@ import (
 // answer. The ledger then stops if the batch is dated in one of its outages, and the operator can dismiss that.
 // Only the ledger's own validators can stop it with a batch that arrives after the restart. That of a link's other
 // signers counts only if it would have kept the ledger waiting, had the witness not been skipped. A claim is not
-// enough, because it needs only one key and has executed nothing.
+// enough, because it needs only one key and has executed nothing. late_certificate.go covers the later batches.
 
 const (
 	// maxDeliveryDelay is the time after a restart until which a witness's acceptance of a batch can stop the ledger.
@@ -29,6 +29,8 @@ const (
 	maxEarlierDeliveryCount = 8
 	// longOutageClassCount is the length of earlierDeliveries.BeforeLongOutages.
 	longOutageClassCount = 7
+	// maxOfferedCount bounds admittedEvidence.offeredCertificates.
+	maxOfferedCount = 128
 	// maxDismissedCount bounds dismissedEvidence.StatementHashes.
 	maxDismissedCount = 128
 )
@@ -43,6 +45,8 @@ type earlierDeliveries struct {
 	// BeforeLongOutages replaces BeforeOutages for gaps of at least 2, 4, 8... times minGapDuration, so that shorter
 	// pauses of the link cannot evict them.
 	BeforeLongOutages [longOutageClassCount][][]byte `json:",omitzero"`
+	// LateCertificates are those of the late batches before a gap of either kind.
+	LateCertificates [][]byte `json:",omitzero"`
 }
 
 // dismissedEvidence is the effect of every ir.EvidenceDismissal.
@@ -70,6 +74,9 @@ func (s *acceptedStatement) encodeDelivery() []byte {
 // extendEarlierDeliveries returns the value of Earlier for next, which replaces s.
 func (s *acceptedStatement) extendEarlierDeliveries(next *acceptedStatement) earlierDeliveries {
 	earlier := s.Earlier
+	if s.LateCertificate != nil && (next.Time.Sub(s.Time) >= minRestartGap || next.AcceptedAt.Sub(s.AcceptedAt) >= minGapDuration) {
+		earlier.LateCertificates = collections.AppendBounded(earlier.LateCertificates, s.LateCertificate, maxEarlierDeliveryCount)
+	}
 	switch gap := next.AcceptedAt.Sub(s.AcceptedAt); {
 	case gap >= 2*minGapDuration:
 		class := &earlier.BeforeLongOutages[min(bits.Len64(uint64(gap/(4*minGapDuration))), longOutageClassCount-1)]
@@ -84,7 +91,8 @@ func (s *acceptedStatement) extendEarlierDeliveries(next *acceptedStatement) ear
 }
 
 // ListWitnessedDeliveries implements statemachine.Witnessed. A last byte of 1 marks the deliveries of a link with
-// signers of its own. An earlier release neither writes nor reads it.
+// signers of its own. An earlier release neither writes nor reads it. A late certificate follows a time of 0 and an
+// empty statement, which such a release takes for no evidence.
 func (e *Evidence) ListWitnessedDeliveries(encodedQuery []byte) (deliveries [][]byte) {
 	query, _ := decodeWitnessQuery(encodedQuery) // CheckWitnessQuery has accepted it.
 	for _, accepted := range e.listStatements(query.ledger) {
@@ -95,6 +103,9 @@ func (e *Evidence) ListWitnessedDeliveries(encodedQuery []byte) (deliveries [][]
 				deliveries = append(deliveries, wire.AppendBool(slices.Clip(encoded), hasLinkSigners))
 			}
 		}
+	}
+	for _, certified := range e.ListLateCertificates(query.ledger) {
+		deliveries = append(deliveries, append([]byte{0, 0, 0}, certified...))
 	}
 	return deliveries
 }
@@ -136,6 +147,9 @@ func (e *Evidence) ReportLostDelivery(witness ir.LedgerID, deliveries [][]byte) 
 		minRestartTime := acceptedAt.Add(-maxDeliveryDelay)
 		if hasLinkSigners := reader.Remaining() > 0 && reader.Bool(); hasLinkSigners {
 			minRestartTime = acceptedAt.Add(maxAnswerAge)
+		}
+		if certified := reader.Fixed(reader.Remaining()); len(certified) > 0 && e.offerLateCertificate(certified) {
+			return certified
 		}
 		if checkpoint, ok := statement.(ir.Checkpoint); ok && e.isLostDelivery(witness, checkpoint, minRestartTime) {
 			return (&ir.LostDeliveryReport{Witness: witness, Checkpoint: checkpoint}).Encode()
