@@ -143,6 +143,22 @@ func listProgress(view app.View, proposal Proposal) (list []Progress) {
 	return list
 }
 
+// appendRetiredProgress adds the stored progress of the ledgers that view.Ledgers omits since their retirement began.
+func appendRetiredProgress(list []Progress, view app.View, proposal Proposal) []Progress {
+	isListed := map[string]bool{}
+	for _, progress := range list {
+		isListed[getProgressKey(proposal.Number, progress.Ledger)] = true
+	}
+	view.Scan(getProgressKey(proposal.Number, ""), "", func(key string, _ []byte) bool {
+		if !isListed[key] {
+			progress, _ := app.Load[Progress](view, key)
+			list = append(list, progress)
+		}
+		return true
+	})
+	return list
+}
+
 // resumeFanOut continues with each ledger that lacks actions and has none pending. The request
 // may replace the timeout, because one below a path's floor would be refused on every resume.
 func (a Application) resumeFanOut(ctx app.Context, request Request) ([]byte, error) {

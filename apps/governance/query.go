@@ -28,7 +28,7 @@ func (a Application) Query(view app.View, encoded []byte) ([]byte, error) {
 			return nil, newHomeError(request)
 		}
 		proposal, err := loadProposal(view, request.Proposal)
-		report := Report{Proposal: proposal, FanOut: listProgress(view, proposal)}
+		report := Report{Proposal: proposal, FanOut: appendRetiredProgress(listProgress(view, proposal), view, proposal)}
 		for _, progress := range report.FanOut {
 			if progress.Executed == len(proposal.Actions) {
 				report.CompleteCount++

@@ -74,7 +74,7 @@ func (s *simulation) recordDecision(l *ledgerState, block *blockRecord, e *event
 	s.count("verdict/" + e.Verdict.String())
 	// The source cancels the successors of a failed message. That shows only if the destination lacks the failure.
 	followsFailure := s.audit.hasExemptPredecessor(m) && m.previous.failureReporter != ""
-	if e.Verdict == ir.VerdictCancelled && !s.workload.isCancelRequested[e.ID] && !followsFailure {
+	if e.Verdict == ir.VerdictCancelled && !s.workload.isCancelRequested[e.ID] && !followsFailure && !s.isCancelledByRetirement(e.ID) {
 		s.fail(CheckCancellation, "%s is cancelled, and no client asked for that", s.formatMessage(m))
 	}
 	if e.Attempt.Kind != ir.KindExpire {
