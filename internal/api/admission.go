@@ -158,8 +158,11 @@ func (s *server) serveCaller(
 // checkRole refuses a client whose role does not permit the procedure, whatever its handler does.
 // This replica may lack the revision that raised the role, so a linearizable read confirms a refusal.
 func (s *server) checkRole(ctx context.Context, c *caller) *ir.Error {
-	if c.Kind == keys.KindProcess && c.procedure.role == registry.ClientReader && !c.isOperator() {
-		return ir.Errorf(ir.CodeUnauthorized, "process %s may not read messages or application state; use a client with the role reader", c.Name)
+	if c.Kind == keys.KindProcess && c.procedure.role == registry.ClientReader {
+		// A replica reads another ledger to check a resolution.
+		if process := s.GetNewestRegistry().GetProcess(c.Name); process != nil && process.Role != registry.RoleReplica {
+			return ir.Errorf(ir.CodeUnauthorized, "agent %s may not read messages or application state; use a client with the role reader", c.Name)
+		}
 	}
 	record := s.GetNewestRegistry().GetClient(c.Name)
 	if c.Kind == keys.KindProcess || record != nil && record.CheckRole(c.procedure.role) == nil ||

@@ -83,7 +83,7 @@ func TestAgentsCertificateReadsNoApplicationData(t *testing.T) {
 	handler := f.addAdmission(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 	relayer := f.network.Registry.Records().Ledgers[0].Relayers[0]
 	for _, target := range listPaths() {
-		for _, name := range []string{relayer, netdir.OperatorTool} {
+		for _, name := range []string{relayer, "A-r1", netdir.OperatorTool} {
 			request, response, expectedCode := newClientRequest(t, name, target, "{}"), httptest.NewRecorder(), http.StatusOK
 			request.TLS.PeerCertificates[0].Subject.OrganizationalUnit = []string{string(keys.KindProcess)}
 			if name == relayer && procedures[target].role == registry.ClientReader {
