@@ -36,6 +36,8 @@ Four ledgers with all three protocols, under 7,213 sends of the checker. One led
 | An end | 535 `unknown_attempt`, 168 `outcome_without_decision`, 373 `outcome_unknown` | 703 `lost_in_restore`, 373 `outcome_unknown` | Clean; 1,001 named by the restore |
 | The other end | 163, 208 and 557 of those, and 4 `closed_without_failure` | 370 `lost_in_restore`, 557 `outcome_unknown` | Clean; 920 named by the restore |
 
+In a repetition of the last run, the earlier `test/promises` reported 3,064 `outcome_unknown`, 1,090 `executed_yet_missing`, 714 `outcome_skipped`, 676 `no_outcome`, 11 `status_regressed` and 19 others.
+
 **Tests.** `TestRestoreExplainsOnlyTheEffectsOfItsLostBlocks` has forged chains before the backup, after the restore and on other hops of a resent message. `TestRestoreExplainsOnlyWhatItsLedgerNames` mutates the records of a restored source and destination.
 
 **Not covered.** `bench` follows the logs while a restore happens, and so has read the lost blocks. It reports a gap, and can still report `settled_twice` for a restored source.
