@@ -109,7 +109,21 @@ type groupWorker struct {
 	// cursor is that up to which the entries of lease are processed.
 	cursor atomic.Uint64
 	// expiresAt is the earliest time at which another worker can take over.
-	expiresAt atomic.Pointer[time.Time]
+	expiresAt atomic.Pointer[leaseExpiry]
+}
+
+// leaseExpiry is one instant on two clocks. The monotonic clock stops while the machine is suspended, and the wall clock
+// can be set back.
+type leaseExpiry struct{ monotonic, wall time.Time }
+
+func newLeaseExpiry(timeout time.Duration) leaseExpiry {
+	expiresAt := time.Now().Add(timeout)
+	return leaseExpiry{monotonic: expiresAt, wall: expiresAt.Round(0)}
+}
+
+func (e *leaseExpiry) hasPassed() bool {
+	now := time.Now()
+	return now.After(e.monotonic) || now.After(e.wall)
 }
 
 func (w *groupWorker) buildCall(action inbox.Action) inbox.GroupCall {
@@ -143,7 +157,7 @@ func (w *groupWorker) getJoinTimeout() time.Duration {
 // renewLease repeats call, a join or a commit, until the ledger has decided it.
 func (w *groupWorker) renewLease(ctx context.Context, call inbox.GroupCall) (inbox.GroupResult, error) {
 	for {
-		expiresAt := time.Now().Add(w.leaseTimeout)
+		expiresAt := newLeaseExpiry(w.leaseTimeout)
 		result, err := w.sendCall(ctx, call)
 		if err == nil {
 			w.expiresAt.Store(&expiresAt)
@@ -208,7 +222,7 @@ func (w *groupWorker) runLease(ctx context.Context) error {
 // handlePage handles entries until one fails, ctx ends or the lease may have expired, and advances the cursor.
 func (w *groupWorker) handlePage(ctx context.Context, entries []*hopgatev1.InboxEntry) (handledCount int, err error) {
 	for _, entry := range entries {
-		if ctx.Err() != nil || time.Now().After(*w.expiresAt.Load()) {
+		if ctx.Err() != nil || w.expiresAt.Load().hasPassed() {
 			break
 		}
 		if err = w.handle(GroupEntry{InboxEntry: convertInboxEntry(entry), Partition: int(entry.Partition), Lease: w.lease}); err != nil {

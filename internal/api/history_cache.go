@@ -25,6 +25,9 @@ const (
 // each request still locates it in the gateway, which checks the caller and the pruning.
 type historyCache struct {
 	mutex sync.Mutex
+	// gateway is the one that has located the entries. A replica opens another when it replaces its state, and after a
+	// forced recovery that state can have another record at the same index.
+	gateway inspect.Gateway
 	// entries is ordered by last use, oldest first.
 	entries []cachedHistory
 	size    int
@@ -37,11 +40,11 @@ type cachedHistory struct {
 }
 
 // getRecord returns the record at index, or nil.
-func (c *historyCache) getRecord(index uint64) *inspect.HistoryRecord {
+func (c *historyCache) getRecord(gateway inspect.Gateway, index uint64) *inspect.HistoryRecord {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	position := slices.IndexFunc(c.entries, func(entry cachedHistory) bool { return entry.index == index })
-	if position < 0 {
+	if position < 0 || gateway != c.gateway {
 		return nil
 	}
 	found := c.entries[position]
@@ -51,9 +54,12 @@ func (c *historyCache) getRecord(index uint64) *inspect.HistoryRecord {
 }
 
 // addRecord keeps record even if it alone exceeds historyCacheBytes.
-func (c *historyCache) addRecord(index uint64, record *inspect.HistoryRecord) {
+func (c *historyCache) addRecord(gateway inspect.Gateway, index uint64, record *inspect.HistoryRecord) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if gateway != c.gateway {
+		c.gateway, c.entries, c.size = gateway, nil, 0
+	}
 	c.size += record.MemorySize
 	for len(c.entries) >= historyCacheRecords || len(c.entries) > 0 && c.size > historyCacheBytes {
 		c.size -= c.entries[0].record.MemorySize
@@ -69,7 +75,7 @@ func (c *historyCache) addRecord(index uint64, record *inspect.HistoryRecord) {
 func (c *historyCache) removeAll() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.entries, c.size = nil, 0
+	c.gateway, c.entries, c.size = nil, nil, 0
 }
 
 // decodeCandidate sets candidate.Record if the candidate has located one.
@@ -78,7 +84,7 @@ func (s *server) decodeCandidate(ctx context.Context, candidate *inspect.Candida
 	if len(candidate.History.Ranges) == 0 {
 		return nil
 	}
-	if candidate.Record = s.history.getRecord(index); candidate.Record != nil {
+	if candidate.Record = s.history.getRecord(candidate.Gateway, index); candidate.Record != nil {
 		return nil
 	}
 	decoder, err := getCaller(ctx).decoders.acquire(ctx, 1)
@@ -87,7 +93,7 @@ func (s *server) decodeCandidate(ctx context.Context, candidate *inspect.Candida
 	}
 	defer decoder.close()
 	// Concurrent requests for one record wait for the first of them.
-	if candidate.Record = s.history.getRecord(index); candidate.Record != nil {
+	if candidate.Record = s.history.getRecord(candidate.Gateway, index); candidate.Record != nil {
 		return nil
 	}
 	if err := s.loadPage(ctx, inspect.LogHistory, &candidate.History); err != nil {
@@ -98,7 +104,7 @@ func (s *server) decodeCandidate(ctx context.Context, candidate *inspect.Candida
 	}
 	if candidate.Record != nil && candidate.Record.MemorySize >= minCachedSize {
 		// After pruning, loadPage has read a later record than index.
-		s.history.addRecord(candidate.History.First, candidate.Record)
+		s.history.addRecord(candidate.Gateway, candidate.History.First, candidate.Record)
 	}
 	return nil
 }

@@ -63,10 +63,29 @@ func TestConcurrentProofsOfOneBlockLoadItOnce(t *testing.T) {
 func TestHistoryCacheEvictsTheLeastRecentlyUsedRecord(t *testing.T) {
 	var cache historyCache
 	for index := range uint64(3) {
-		cache.addRecord(index, &inspect.HistoryRecord{MemorySize: historyCacheBytes / 2})
-		cache.getRecord(0)
+		cache.addRecord(nil, index, &inspect.HistoryRecord{MemorySize: historyCacheBytes / 2})
+		cache.getRecord(nil, 0)
 	}
-	if cache.getRecord(0) == nil || cache.getRecord(1) != nil || cache.getRecord(2) == nil {
+	if cache.getRecord(nil, 0) == nil || cache.getRecord(nil, 1) != nil || cache.getRecord(nil, 2) == nil {
 		t.Errorf("the cache has the entries %v, expected 0 and 2", cache.entries)
+	}
+}
+
+// The two networks stand for the states of one replica before and after a forced recovery that lost the block.
+func TestHistoryCacheDoesNotOutliveItsGateway(t *testing.T) {
+	f := newReadFixture(t)
+	f.replica.catchUp()
+	for _, payload := range []string{"lost", "kept"} {
+		other := newReadFixture(t)
+		other.replica.catchUp()
+		destination := other.network.GetLedger("B")
+		ids := other.network.GetLedger("A").Send(200, &ir.Send{Destination: destination.ID, Application: inbox.Name, Payload: []byte(payload)})
+		other.replica.catchUp()
+		f.replica.machine = destination.Gateway
+		expected, _ := destination.BuildProof(ids[0])
+		proof, err := f.buildProof(newClientContext(t, "admin"), &hopgatev1.GetProofRequest{Id: f.network.Registry.FormatMessageID(ids[0])})
+		if err != nil || !reflect.DeepEqual(proof.Journey, expected.Journey) {
+			t.Errorf("the proof of the %s message has another journey than its record, with the error %v", payload, err)
+		}
 	}
 }

@@ -131,10 +131,11 @@ func (s *server) GetProof(
 
 // loadCheckpoint returns the checkpoint and the registry revision of the history record at index.
 func (s *server) loadCheckpoint(ctx context.Context, index uint64) (ir.Checkpoint, uint64, *ir.Error) {
-	page, current, err := read(ctx, s, func(gateway inspect.Gateway) (inspect.Page, *ir.Error) {
-		return gateway.LocateLog(inspect.LogHistory, max(index, 1)-1, 0), nil
+	candidate, _, err := read(ctx, s, func(gateway inspect.Gateway) (inspect.Candidate, *ir.Error) {
+		page := gateway.LocateLog(inspect.LogHistory, max(index, 1)-1, 0)
+		return inspect.Candidate{Registry: gateway.GetRegistry(), Gateway: gateway, History: page}, nil
 	})
-	candidate := inspect.Candidate{Registry: current, History: page}
+	page := candidate.History
 	if err == nil && page.First == index {
 		err = s.decodeCandidate(ctx, &candidate)
 	}

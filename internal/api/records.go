@@ -58,5 +58,7 @@ func (s *server) locateDecision(gateway inspect.Gateway, text string, position u
 	if err != nil {
 		return inspect.Candidate{}, err
 	}
-	return gateway.LocateDecision(id, position), nil
+	candidate := gateway.LocateDecision(id, position)
+	candidate.Gateway = gateway
+	return candidate, nil
 }

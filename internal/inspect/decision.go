@@ -13,6 +13,8 @@ import (
 type Candidate struct {
 	ID       ir.MessageID
 	Registry *registry.Registry
+	// Gateway is set by a caller that caches records: it identifies the state in which History was located.
+	Gateway Gateway
 	// Status lacks the fields that only the history has.
 	Status DestinationStatus
 	// History starts with the record. It is empty if this step of the search found none.

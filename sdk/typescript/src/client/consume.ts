@@ -5,7 +5,7 @@ import { checkRule, HopgateError, quoteText } from "../verifier/errors.js";
 import { decodeText } from "../verifier/wire.js";
 import { isRetryable, UnknownFateError } from "./failover.js";
 import { checkKeys } from "./input.js";
-import { getMonotonicTime, type LeaseKeeper } from "./lease-keeper.js";
+import { type LeaseKeeper, readClocks } from "./lease-keeper.js";
 import { type CallResult, convertInboxEntry, type InboxEntry, type Responses } from "./responses.js";
 import { INCARNATION_SPAN } from "./unconfirmed.js";
 
@@ -130,7 +130,7 @@ export class GroupWorker {
   async #renewLease(call: GroupCall, signal?: AbortSignal): Promise<GroupResult> {
     for (;;) {
       signal?.throwIfAborted();
-      const startedAt = getMonotonicTime();
+      const startedAt = readClocks();
       try {
         const result = await callGroup(this.inbox, call);
         this.#keeper.recordRenewal(result.lease ?? this.#lease, startedAt);

@@ -3,7 +3,7 @@ import { Worker } from "node:worker_threads";
 import type { ClientOptions } from "./client.js";
 
 /** The indices of the values that both threads share. The lease is 0 before the first join. */
-export const [LEASE, EXPIRES_AT] = [0, 1];
+export const [LEASE, EXPIRES_AT, WALL_EXPIRES_AT] = [0, 1, 2];
 
 /** The input of lease-thread.ts. */
 export interface LeaseThreadData {
@@ -15,14 +15,27 @@ export interface LeaseThreadData {
   shared: BigInt64Array;
 }
 
-/** Returns the milliseconds of a monotonic clock that all threads share. */
-export function getMonotonicTime(): bigint {
-  return process.hrtime.bigint() / 1_000_000n;
+/** Milliseconds on two clocks. The monotonic one stops while the machine is suspended, and the wall clock can be set back. */
+export interface ClockReading {
+  monotonic: bigint;
+  wall: bigint;
+}
+
+/** Reads the clocks, which all threads share. */
+export function readClocks(): ClockReading {
+  return { monotonic: process.hrtime.bigint() / 1_000_000n, wall: BigInt(Date.now()) };
+}
+
+/** Returns the least time until another worker can take over, by either clock. */
+export function getRemainingMs({ shared }: LeaseThreadData): number {
+  const now = readClocks();
+  return Math.min(Number(Atomics.load(shared, EXPIRES_AT) - now.monotonic), Number(Atomics.load(shared, WALL_EXPIRES_AT) - now.wall));
 }
 
 /** Records that the ledger has renewed the lease for a call that began at `startedAt`. */
-export function recordRenewal({ shared, leaseTimeoutMs }: LeaseThreadData, startedAt: bigint): void {
-  Atomics.store(shared, EXPIRES_AT, startedAt + BigInt(leaseTimeoutMs));
+export function recordRenewal({ shared, leaseTimeoutMs }: LeaseThreadData, startedAt: ClockReading): void {
+  Atomics.store(shared, EXPIRES_AT, startedAt.monotonic + BigInt(leaseTimeoutMs));
+  Atomics.store(shared, WALL_EXPIRES_AT, startedAt.wall + BigInt(leaseTimeoutMs));
 }
 
 /** The lease of one worker, and a thread that renews it whenever the worker is late with that. */
@@ -31,20 +44,20 @@ export class LeaseKeeper {
   readonly #thread: Worker;
 
   constructor(data: Omit<LeaseThreadData, "shared">) {
-    this.#data = { ...data, shared: new BigInt64Array(new SharedArrayBuffer(16)) };
+    this.#data = { ...data, shared: new BigInt64Array(new SharedArrayBuffer(24)) };
     this.#thread = new Worker(new URL("lease-thread.js", import.meta.url), { workerData: this.#data, execArgv: [] });
     // Without the thread, as in a bundle that lacks its file, the worker still renews its lease between entries.
     this.#thread.on("error", () => undefined).unref();
   }
 
-  recordRenewal(lease: number, startedAt: bigint): void {
+  recordRenewal(lease: number, startedAt: ClockReading): void {
     recordRenewal(this.#data, startedAt);
     Atomics.store(this.#data.shared, LEASE, BigInt(lease));
   }
 
   /** Reports whether another worker can have taken over. */
   mayHaveExpired(): boolean {
-    return getMonotonicTime() > Atomics.load(this.#data.shared, EXPIRES_AT);
+    return getRemainingMs(this.#data) < 0;
   }
 
   async close(): Promise<void> {
