@@ -18,12 +18,12 @@ func (g *Gateway) isWitnessDue() bool {
 	return g.isBlockObserved() && g.block.Time.Sub(g.state.PublishedAt) >= witnessInterval
 }
 
-// countUnobservedBlock treats a revocation as observed, so that the witnesses get a checkpoint that refutes
-// the claims of the revoked keys.
+// countUnobservedBlock treats a revocation and a dispute as observed, so that the neighbours get a checkpoint that refutes
+// the claims of the revoked keys, or the challenged ones.
 func (g *Gateway) countUnobservedBlock(hasBatch bool) {
 	next := g.current.nextRegistry
 	hasRevocation := next != g.block.Registry && countRevokedEpochs(next) > countRevokedEpochs(g.block.Registry)
-	if g.unobservedCount++; hasBatch || g.isBlockObserved() || g.block.IsIncarnationEnded || hasRevocation {
+	if g.unobservedCount++; hasBatch || g.isBlockObserved() || g.block.IsIncarnationEnded || hasRevocation || g.current.hasDispute {
 		g.unobservedCount = 0
 	}
 }

@@ -17,6 +17,9 @@ type Restart struct {
 	Time   ir.Time
 	// PreviousTime is the time of the block before it, or 0 for the first block and one that activates rules version 3.
 	PreviousTime ir.Time `json:",omitzero"`
+	// WitnessTimes has the times of the checkpoints that the ledger retained before it, for the witnesses that accept its
+	// claims. It is nil before rules version 5.
+	WitnessTimes map[ir.LedgerID]ir.Time `json:",omitzero"`
 }
 
 // ContradictsRestart reports whether a restart shows that checkpoint is of a lost block.
@@ -27,8 +30,8 @@ func (t *Tracker) ContradictsRestart(checkpoint ir.Checkpoint) bool {
 }
 
 // RecordRestart records that the current block, which follows one at previousTime, is a Restart.
-func (t *Tracker) RecordRestart(previousTime ir.Time) {
-	added := Restart{Height: t.block.Height, Time: t.block.Time, PreviousTime: previousTime}
+func (t *Tracker) RecordRestart(previousTime ir.Time, witnessTimes map[ir.LedgerID]ir.Time) {
+	added := Restart{Height: t.block.Height, Time: t.block.Time, PreviousTime: previousTime, WitnessTimes: witnessTimes}
 	*t.restarts = collections.AppendBounded(*t.restarts, added, maxRestartCount)
 }
 

@@ -56,6 +56,8 @@ type claimDetails struct {
 	// MaxTime is the latest time of the checkpoints for which the statement stands: those of its transaction, and those
 	// of the claims that it has displaced. A forged height with an early time therefore hides no true claim.
 	MaxTime ir.Time
+	// LastAcceptedAt is the latest AcceptedAt of those checkpoints. It is 0 before rules version 5.
+	LastAcceptedAt ir.Time `json:",omitzero"`
 }
 
 // acceptedStatements has the newest statement for each Ledger, Link and Origin.
@@ -85,6 +87,9 @@ func (e *Evidence) retainStatement(retained *acceptedStatements, verified *Trans
 	if delivery, ok := verified.Decoded.(*ir.Delivery); ok {
 		added.LateCertificate = e.encodeLateCertificate(delivery, verified.Checkpoint, now)
 	}
+	if added.Origin == originProtocol && e.block.HasRulesV5() {
+		added.Claim.LastAcceptedAt = max(now, e.block.Time)
+	}
 	index := retained.findKey(&added)
 	if index < 0 {
 		*retained = append(*retained, added)
@@ -95,7 +100,7 @@ func (e *Evidence) retainStatement(retained *acceptedStatements, verified *Trans
 		if !e.isStatementObsolete(*previous) {
 			added.Claim.MaxTime = max(added.Claim.MaxTime, previous.Claim.MaxTime, previous.Time)
 		}
-		previous.Claim.MaxTime = added.Claim.MaxTime
+		previous.Claim.MaxTime, previous.Claim.LastAcceptedAt = added.Claim.MaxTime, added.Claim.LastAcceptedAt
 	}
 	if added.Height >= previous.Height || now.Sub(previous.AcceptedAt) > maxStatementDisorder {
 		if added.Origin == originDelivery || added.Origin == originProtocol && e.block.HasRulesV5() {
@@ -184,7 +189,7 @@ func (e *Evidence) ListWitnessedStatements(encodedQuery []byte) (statements [][]
 	query, _ := decodeWitnessQuery(encodedQuery) // CheckWitnessQuery has accepted it.
 	for _, accepted := range e.listStatements(query.ledger) {
 		if !e.isStatementObsolete(accepted) {
-			statements = append(statements, accepted.Statement)
+			statements = append(statements, e.encodeNewestStatement(accepted))
 		}
 		if accepted.Origin == originProtocol {
 			statements = append(statements, e.listEarlierClaims(accepted)...)
@@ -201,7 +206,7 @@ func (e *Evidence) CheckWitnessedStatements(witness ir.LedgerID, statements [][]
 		if err != nil {
 			return ir.AsError(err, ir.CodeMalformed)
 		}
-		if checkpoint, _ := statement.(ir.Checkpoint); claim != nil && !e.isInOutage(claim, checkpoint) {
+		if checkpoint, _ := statement.(ir.Checkpoint); claim != nil && !e.mayBeLost(witness, claim, checkpoint) {
 			continue
 		}
 		if missing := e.describeMissingBlock(statement); missing != "" && !e.isDismissed(witness, encoded) {

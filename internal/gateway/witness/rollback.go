@@ -122,7 +122,7 @@ func (e *Evidence) CheckStopped(transaction ir.Transaction) *ir.Error {
 // RecordRestart follows a block at previousTime. A stopped ledger has not restarted.
 func (e *Evidence) RecordRestart(input statemachine.Block, previousTime ir.Time) {
 	if input.PrecedesService && e.block.HasRulesV3() && len(e.state.Rollbacks) == 0 {
-		e.restore.RecordRestart(previousTime)
+		e.restore.RecordRestart(previousTime, e.collectWitnessTimes())
 	}
 }
 
