@@ -10,6 +10,21 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
+const (
+	// maxFanOutWork leaves a quarter of a handler's 16 MiB to its state. With sendWork it also bounds the number of sends.
+	maxFanOutWork = 12 << 20
+	// sendWork exceeds the work that the gateway counts for a send without its payload.
+	sendWork = 4 << 10
+)
+
+// Values of Progress.Stop.
+const (
+	// StopTransient is a refusal that ends by itself, behind actions none of which has failed.
+	StopTransient = "transient"
+	// StopPermanent is any other refusal, or an action that has failed.
+	StopPermanent = "permanent"
+)
+
 // Execution is one action of a passed proposal.
 type Execution struct {
 	Proposal uint64 `json:"proposal"`
@@ -26,6 +41,8 @@ type Progress struct {
 	Pending  int    `json:"pending"`
 	// Failure says why the fan-out stopped. The resume method sends the remaining actions.
 	Failure string `json:"failure,omitempty"`
+	// Stop is the kind of Failure. Versions before 5 do not set it.
+	Stop string `json:"stop,omitempty"`
 	// Round counts the ordered channels used: a failure closes one for good.
 	Round int `json:"round"`
 }
@@ -51,19 +68,23 @@ func executeAction(ctx app.Context, home string, execution Execution) {
 
 // fanOut is the sends of one handler.
 type fanOut struct {
-	sentCount int
-	unsent    app.Unsent
+	// isResumable is set from version 5 on: the fan-out records each Progress.Stop, and may take several handlers.
+	isResumable         bool
+	sentCount, sentWork int
+	unsent              app.Unsent
 	// transientErr is a refusal that ends by itself, or nil.
 	transientErr error
 }
 
-// voteResult is the result of a deciding remote vote none of whose proposal's actions could be sent for now.
+func (a Application) newFanOut() fanOut { return fanOut{isResumable: a.getNumber() >= 5} }
+
+// voteResult is the result of a deciding remote vote, or of a resume message, that has left actions for a resume message.
 type voteResult struct {
 	app.Unsent
 	NeedsResume bool `json:"resumes"`
 }
 
-// requestResume sends home a message that starts the fan-out, and that is deferred there until it can.
+// requestResume sends home a message that continues the fan-out, and that is deferred there until it can.
 func requestResume(ctx app.Context, home string, proposal uint64, outcome app.Outcome) error {
 	if result, _ := app.DecodeJSON[voteResult](outcome.Result); !result.NeedsResume {
 		return nil
@@ -79,6 +100,13 @@ func requestResume(ctx app.Context, home string, proposal uint64, outcome app.Ou
 
 // isBlocked reports whether nothing could be sent for now.
 func (f *fanOut) isBlocked() bool { return f.sentCount == 0 && f.transientErr != nil }
+
+// needsResume reports whether a resume message must follow the handler of a remote vote or of a resume message.
+func (f *fanOut) needsResume() bool { return f.isBlocked() || f.isResumable && f.transientErr != nil }
+
+func (f *fanOut) encodeResumeRequest() []byte {
+	return app.EncodeJSON(voteResult{Unsent: f.unsent, NeedsResume: true})
+}
 
 // reportFanOut returns the handler's result. If nothing could be sent for now, the handler is rolled back: a call
 // fails, and a message waits. Otherwise the refused ledgers must not hold up the others, and are reported.
@@ -103,12 +131,14 @@ func (f *fanOut) startProposal(ctx app.Context, proposal Proposal) {
 	}
 }
 
-// sendActions sends the actions that a ledger has not executed, on a new ordered channel. A refusal
-// stops only that ledger's fan-out.
+// sendActions sends the actions that a ledger has not executed: behind its pending ones, or else on a new ordered
+// channel. A refusal stops only that ledger's fan-out.
 func (f *fanOut) sendActions(ctx app.Context, proposal Proposal, progress Progress) {
-	progress.Round, progress.Failure = progress.Round+1, ""
-	for index := progress.Executed; index < len(proposal.Actions); index++ {
-		if _, err := ctx.Send(app.Send{
+	if progress.Failure, progress.Stop = "", ""; progress.Pending == 0 {
+		progress.Round++
+	}
+	for index := progress.Executed + progress.Pending; index < len(proposal.Actions); index++ {
+		if err := f.sendMessage(ctx, app.Send{
 			Destination: progress.Ledger, Channel: fmt.Sprintf("proposal-%d.%d", proposal.Number, progress.Round), Ordered: true,
 			Timeout: time.Duration(proposal.TimeoutMS) * time.Millisecond,
 			Payload: app.EncodeJSON(payload{Execution: &Execution{
@@ -120,15 +150,31 @@ func (f *fanOut) sendActions(ctx app.Context, proposal Proposal, progress Progre
 		}); err != nil {
 			progress.Failure = fmt.Sprintf("action %d: %v", index+1, err)
 			f.unsent.Add(len(proposal.Actions)-index, progress.Ledger, err)
+			stop := StopPermanent
 			if app.IsDeferral(err) {
-				f.transientErr = err
+				f.transientErr, stop = err, StopTransient
+			}
+			if f.isResumable {
+				progress.Stop = stop
 			}
 			break
 		}
 		progress.Pending++
-		f.sentCount++
 	}
 	app.Store(ctx, getProgressKey(proposal.Number, progress.Ledger), progress)
+}
+
+// sendMessage defers a message above maxFanOutWork, because a handler that exceeds the gateway's limit has no effect.
+func (f *fanOut) sendMessage(ctx app.Context, send app.Send) error {
+	work := sendWork + len(send.Payload)
+	if f.isResumable && f.sentWork+work > maxFanOutWork {
+		return app.Deferf("one handler sends at most %d bytes of actions", maxFanOutWork)
+	}
+	_, err := ctx.Send(send)
+	if err == nil {
+		f.sentCount, f.sentWork = f.sentCount+1, f.sentWork+work
+	}
+	return err
 }
 
 // listProgress covers every other ledger, including those that were added after the proposal passed.
@@ -159,22 +205,48 @@ func appendRetiredProgress(list []Progress, view app.View, proposal Proposal) []
 	return list
 }
 
-// resumeFanOut continues with each ledger that lacks actions and has none pending. The request
-// may replace the timeout, because one below a path's floor would be refused on every resume.
-func (a Application) resumeFanOut(ctx app.Context, request Request) ([]byte, error) {
-	proposal, err := loadProposal(ctx, request.Proposal)
-	if err != nil {
+// resumeByCall continues with each ledger that lacks actions. The request may replace the timeout, because one below
+// a path's floor would be refused on every resume.
+func (a Application) resumeByCall(ctx app.Context, request Request) ([]byte, error) {
+	sends := a.newFanOut()
+	if err := sends.resumeProposal(ctx, request, func(Progress) bool { return true }); err != nil {
 		return nil, err
 	}
-	proposal.TimeoutMS = cmp.Or(request.TimeoutMS, proposal.TimeoutMS)
-	var sends fanOut
-	for _, progress := range listProgress(ctx, proposal) {
-		if progress.Pending == 0 && progress.Executed < len(proposal.Actions) {
-			sends.sendActions(ctx, proposal, progress)
-		}
-	}
-	if sends.sentCount+sends.unsent.Count == 0 {
-		return nil, errors.New("no ledger's fan-out has stopped")
+	return a.reportFanOut(&sends)
+}
+
+// resumeByMessage is deferred until it can send an action, and asks for a repeat while a transient refusal remains. It
+// omits the ledgers with StopPermanent, so a proposal has at most one repeat per action and ledger.
+func (a Application) resumeByMessage(ctx app.Context, proposal uint64) ([]byte, error) {
+	sends := a.newFanOut()
+	err := sends.resumeProposal(ctx, Request{Proposal: proposal}, func(progress Progress) bool { return progress.Stop != StopPermanent })
+	switch {
+	case err != nil:
+		return nil, err
+	case sends.needsResume() && !sends.isBlocked():
+		return sends.encodeResumeRequest(), nil
 	}
 	return a.reportFanOut(&sends)
+}
+
+func (f *fanOut) resumeProposal(ctx app.Context, request Request, isSelected func(Progress) bool) error {
+	proposal, err := loadProposal(ctx, request.Proposal)
+	if err != nil {
+		return err
+	}
+	proposal.TimeoutMS = cmp.Or(request.TimeoutMS, proposal.TimeoutMS)
+	for _, progress := range listProgress(ctx, proposal) {
+		switch missingCount := len(proposal.Actions) - progress.Executed; {
+		case missingCount <= 0 || !isSelected(progress):
+		case progress.Pending == 0 || progress.Stop == StopTransient:
+			f.sendActions(ctx, proposal, progress)
+		case progress.Failure != "" && f.isResumable:
+			f.unsent.Add(missingCount, progress.Ledger,
+				fmt.Errorf("resume again when its %d pending actions have an outcome", progress.Pending))
+		}
+	}
+	if f.sentCount+f.unsent.Count == 0 {
+		return errors.New("no ledger's fan-out has stopped")
+	}
+	return nil
 }

@@ -25,6 +25,7 @@ const (
 	MaxTextSize         = 1024
 	MaxWeight           = 1 << 32
 	DefaultVotingPeriod = 7 * 24 * time.Hour
+	MaxVotingPeriod     = 49 * 24 * time.Hour
 )
 
 // States of a Proposal.
@@ -84,7 +85,7 @@ type vote struct {
 type payload struct {
 	Vote      *vote      `json:"vote,omitempty"`
 	Execution *Execution `json:"execution,omitempty"`
-	// Resume is a proposal whose fan-out the home ledger could not start when it counted the deciding vote.
+	// Resume is a proposal whose fan-out the home ledger could not finish when it counted the deciding vote.
 	Resume uint64 `json:"resume,omitempty"`
 }
 
@@ -115,11 +116,12 @@ type Application struct {
 	// number selects an earlier version, unless it is 0. In version 1 a client without a weight has weight 1, and
 	// only the proposal query shows a refused fan-out. Up to version 2 a method ignores the keys of the others, and
 	// a deciding remote vote is not counted while no action can be sent, and a proposal requests no block.
-	// Version 4 differs from version 3 only in its migration, which requests those blocks.
+	// Version 4 differs from version 3 only in its migration, which requests those blocks. Up to version 4 a fan-out
+	// is resumed by itself at most once, and has no bound per handler.
 	number uint32
 }
 
-func (a Application) getNumber() uint32 { return cmp.Or(a.number, 4) }
+func (a Application) getNumber() uint32 { return cmp.Or(a.number, 5) }
 
 // GetVersion implements app.Versioned.
 func (a Application) GetVersion() app.Version {
@@ -170,7 +172,7 @@ func (a Application) OnCall(ctx app.Context, call app.Call) ([]byte, error) {
 	case request.Method == "propose":
 		return a.propose(ctx, request)
 	case request.Method == "resume":
-		return a.resumeFanOut(ctx, request)
+		return a.resumeByCall(ctx, request)
 	case request.Account == "" || request.Weight > MaxWeight:
 		return nil, fmt.Errorf("set_weight needs an account and a weight of at most %d", uint64(MaxWeight))
 	}
@@ -185,6 +187,9 @@ func newHomeError(request Request) error {
 func (a Application) propose(ctx app.Context, request Request) ([]byte, error) {
 	if request.Threshold == 0 || len(request.Actions) == 0 || len(request.Actions) > MaxActions {
 		return nil, fmt.Errorf("propose needs a threshold above 0 and 1 to %d actions", MaxActions)
+	}
+	if limit := MaxVotingPeriod.Milliseconds(); int64(request.VotingPeriodMS) > limit && a.getNumber() >= 5 {
+		return nil, fmt.Errorf("voting_period_ms is %d, the limit is %d", request.VotingPeriodMS, limit)
 	}
 	for index, action := range request.Actions {
 		if action.Key == "" || max(len(request.Title), len(action.Key)+len(action.Value)) > MaxTextSize {
@@ -244,7 +249,7 @@ func (a Application) countVote(ctx app.Context, ledger string, cast vote) ([]byt
 	default:
 		proposal.No += min(cast.Weight, MaxWeight)
 	}
-	var sends fanOut
+	sends := a.newFanOut()
 	if proposal.Yes >= proposal.Threshold {
 		proposal.State, proposal.Rank = StatePassed, app.AllocateNumber(ctx, keyPassedCount)
 		sends.startProposal(ctx, proposal)
@@ -253,9 +258,9 @@ func (a Application) countVote(ctx app.Context, ledger string, cast vote) ([]byt
 	}
 	app.Store(ctx, key, cast.Support)
 	app.Store(ctx, getProposalKey(proposal.Number), proposal)
-	if sends.isBlocked() && ledger != ctx.Ledger() && a.getNumber() >= 3 {
+	if sends.needsResume() && ledger != ctx.Ledger() && a.getNumber() >= 3 {
 		// A deferral would let a later vote, or the end of the period, decide the proposal.
-		return app.EncodeJSON(voteResult{Unsent: sends.unsent, NeedsResume: true}), nil
+		return sends.encodeResumeRequest(), nil
 	}
 	return a.reportFanOut(&sends)
 }
@@ -269,7 +274,7 @@ func (a Application) OnMessage(ctx app.Context, message app.Message) ([]byte, er
 	case received.Vote != nil:
 		return a.countVote(ctx, message.ID.Source, *received.Vote)
 	case received.Resume != 0:
-		return a.resumeFanOut(ctx, Request{Proposal: received.Resume})
+		return a.resumeByMessage(ctx, received.Resume)
 	case received.Execution == nil:
 		return nil, errors.New("the payload has neither a vote nor an execution")
 	}
@@ -283,6 +288,9 @@ func (a Application) OnOutcome(ctx app.Context, message app.Message, outcome app
 	if sent.Vote != nil && a.getNumber() >= 3 {
 		return requestResume(ctx, message.ID.Destination, sent.Vote.Proposal, outcome)
 	}
+	if sent.Resume != 0 && a.getNumber() >= 5 {
+		return requestResume(ctx, message.ID.Destination, sent.Resume, outcome)
+	}
 	if err != nil || sent.Execution == nil {
 		return err
 	}
@@ -291,6 +299,12 @@ func (a Application) OnOutcome(ctx app.Context, message app.Message, outcome app
 	progress.Pending--
 	if outcome.Verdict.IsExecuted() {
 		progress.Executed++
+	}
+	if !outcome.Verdict.IsExecuted() && a.getNumber() >= 5 {
+		if progress.Stop == StopTransient {
+			progress.Failure = ""
+		}
+		progress.Stop = StopPermanent
 	}
 	if progress.Failure == "" && outcome.Verdict != ir.VerdictExecuted && outcome.Verdict != ir.VerdictChannelClosed {
 		progress.Failure = fmt.Sprintf("action %d: %s", sent.Execution.Index+1, outcome.Verdict)

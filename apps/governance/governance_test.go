@@ -154,7 +154,7 @@ func TestResumeContinuesAfterCancelledAction(t *testing.T) {
 		}
 	}
 	f.Settle()
-	if progress := f.getReport(1).FanOut[1]; progress != (governance.Progress{Ledger: "beta", Executed: 2, Failure: "action 3: cancelled", Round: 1}) {
+	if progress := f.getReport(1).FanOut[1]; progress != (governance.Progress{Ledger: "beta", Executed: 2, Failure: "action 3: cancelled", Stop: governance.StopPermanent, Round: 1}) {
 		t.Fatalf("the progress is %+v, expected a stop after 2 actions", progress)
 	}
 	f.RestoreAll()

@@ -56,7 +56,14 @@ func (s *simulation) listApplications() []app.Application {
 	}
 }
 
-func (a observedApplication) GetVersion() app.Version { return app.GetVersion(a.Application) }
+// GetVersion observes the earlier versions too, which the recorded logs of earlier releases run.
+func (a observedApplication) GetVersion() app.Version {
+	version := app.GetVersion(a.Application)
+	if version.Previous != nil {
+		version.Previous = observedApplication{version.Previous, a.simulation}
+	}
+	return version
+}
 
 func (a observedApplication) OnCall(ctx app.Context, call app.Call) ([]byte, error) {
 	if capacity, isCapacity := strings.CutPrefix(string(call.Input), keyCapacity); isCapacity {
