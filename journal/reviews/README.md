@@ -51,3 +51,4 @@ Second readings of designs, code, promises and changed tests.
 - [Verdicts on the suspected weaknesses of security](trust-model-verdicts.md)
 - [Weaknesses that remain under rules version 3](remaining-weaknesses.md)
 - [Which limits of restores have no fix](limits-without-a-fix.md)
+- [Which promises the known limits of security break](security-limits-and-promises.md)

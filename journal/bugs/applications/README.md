@@ -18,3 +18,5 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [Lending and governance ignored keys of other methods](lending-ignores-keys.md) | `TestKeysThatTheMethodWouldIgnoreAreRefused` |
 | [A link's rate limit dropped the actions of passed proposals](link-rate-limit-drops-governance-actions.md) | `TestLinkShareRefusesNoSendOfAHandler` |
 | [A restored lender kept a payment for collateral that lending 1 had released](loan-repaid-before-upgrade-is-paid-twice.md) | `TestLateFailureOfALiquidationRefundsNoRepayment` |
+| [A fan-out that starts by itself stopped for good](governance-fan-out-stops.md) |  |
+| [A proposal's report omitted a ledger from the start of its retirement](proposal-report-omits-retired-ledger.md) | `TestReportKeepsTheProgressOfARetiredLedger` |

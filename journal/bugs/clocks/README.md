@@ -16,3 +16,4 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [After a reboot with clocks that were ahead, a message expired early](reboot-expires-early.md) | `TestTimeCheckDoesNotWaitBehindAWitnessThatServes` |
 | [`ledger restore` cancelled a rebooted neighbour's clock check](restore-skips-neighbours-clock-check.md) | `TestKnownIssueRebootOfEveryLedgerWithTheSameWrongClocksExpiresEarly` |
 | [A restore undid an accepted clock step, and a lost key executed twice](restore-undoes-accepted-clock-step.md) | `TestLostTransactionIsRefusedAfterARestoreThatUndoesAnAcceptedStep` |
+| [Refusing sends while several witnesses are ahead does not fix early deadlines](refusing-sends-behind-several-witnesses.md) | `TestKnownIssueSourceWhoseClocksStayBehindSetsEarlyDeadlines` |

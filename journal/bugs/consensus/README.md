@@ -27,3 +27,5 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [A stalled read of a snapshot kept a follower recovering](stalled-snapshot-read-keeps-leader.md) | `TestLeaderWithStalledSnapshotReadHandsOver` |
 | [A rollback that no witness saw, and wrong clocks that no witness contradicts](undetectable-faults.md) | `TestKnownIssueVolumeSnapshotsOfEveryLedgerReuseIDs` |
 | [One follower with a slow disk delayed its whole ledger](slow-follower-delays-ledger.md) | `TestRaftLogReadsDoNotWaitForASync` |
+| [A leader on a congested inbound link stopped its ledger](congested-leader-never-hands-over.md) | `TestLeaderOnACongestedLinkHandsOver` |
+| [A rolling restart with one member down left a ledger waiting for its witness](rolling-restart-waits-for-witness.md) | `TestRollingRestartWithAMemberDownNeedsNoWitness` |

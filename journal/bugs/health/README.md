@@ -51,3 +51,4 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [`up` blamed missing replicas for a wait for a witness](up-misreports-witness-wait.md) | `TestUpNamesTheWitnessThatALedgerWaitsFor` |
 | [The remedy for stopped replicas worked on no host](up-remedy-fails-on-every-host.md) | `TestRemedyForStoppedReplicasWorksOnTheirHosts` |
 | [`TestBrowser` failed now and then](browser-test-fails-now-and-then.md) | `TestBrowser` |
+| [`health` advised revoking both relayers after two pauses of one](racing-relayers-named-as-a-replay.md) | `TestDiagnose` |

@@ -80,3 +80,7 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [The permit of a restore that 635ed7f had applied reused IDs](unobserved-restore-reuses-ids.md) | `TestPermitOfAnUnobservedRestoreReusesNoID` |
 | [Nothing refused a needless restore on several hosts](needless-restore-on-several-hosts.md) | `TestNeedlessRestoreIsRefusedOnSeveralHosts` |
 | [Four leads in the storage layer](storage-leads.md) | `TestUnnamedDiskIsCheckedByItsContents` |
+| [A challenged claim kept a restarted ledger and its neighbours down](challenged-claim-makes-a-restart-wait.md) | `TestChallengedClaimDoesNotDelayARestart` |
+| [`audit` and `test/promises` reported false violations across a restore](checkers-across-a-restore.md) | `TestRestoreExplainsOnlyTheEffectsOfItsLostBlocks` |
+| [A rolled-back ledger served although a witness had been shown a lost block](hidden-evidence-of-a-rollback.md) | `TestLowForgedClaimHidesNoLostClaim` |
+| [The API's history cache outlived the replica's state](history-cache-outlives-the-state.md) | `TestHistoryCacheDoesNotOutliveItsGateway` |

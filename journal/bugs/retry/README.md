@@ -50,3 +50,5 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [A destination deleted a stored message, and its source waited for it](deleted-stored-message-is-forgotten.md) |  |
 | [A predecessor waited for a resend past its successor's deadline](predecessor-ignores-successors-deadline.md) | `TestPredecessorsInheritADeadlineAndOtherChannelsDoNot` |
 | [A released digest failed the successor of an executed message](released-digest-fails-successor.md) | `TestExecutedPredecessorIsConfirmedAfterALaterWatermark` |
+| [Lead: expire attempts carry the whole payload, past every limit](expire-attempts-carry-payloads.md) |  |
+| [At a full quota, resends overtook their predecessors, or missed the only path that was fast enough](resends-overtake-predecessors.md) | `TestChannelOnTwoPathsRecoversAtAFullQuota` |

@@ -21,3 +21,6 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [Watchers skipped claims after the receiver's restore](watchers-skip-claims.md) | `TestRestoreOfTheReceiverMaturesNoChallengedClaim` |
 | [An agent's certificate could read every inbox, and a zero denominator would have accepted a signature](agent-certificate-reads-state.md) | `TestAgentsCertificateReadsNoApplicationData` |
 | [`verify` accepted a proof that an executed message had failed](failure-proof-of-executed-message.md) | `TestNoProofShowsTheFailureOfAnExecutedMessage` |
+| [Old claims could be replayed after an unfreeze](claims-replayed-after-unfreeze.md) | `TestLinkStateUnderRulesV5` |
+| [Stolen keys make a genuine message execute after a forged predecessor](forged-watermark-vouches-for-predecessor.md) | `TestSuccessorOfAnUnknownOutcomeFollowsTheResolution` |
+| [A short window ended before a watcher read the claim](short-window-ends-before-a-watcher-reads.md) | `TestWatchersChallengeWithinAShortWindow` |
