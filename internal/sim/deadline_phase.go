@@ -22,6 +22,8 @@ const (
 	roundTripSlack = 5 * ir.Second
 	// faultFreeSpareTime covers a path that is up to 4 s slower than the preferred one, and the blocks on it.
 	faultFreeSpareTime = 6 * ir.Second
+	// relapseWait is how long after its timeout a message with a distant deadline waits for a link that has stopped again.
+	relapseWait = 15 * ir.Second
 	// recoveryRoundTrips is the time to spare after a fault: one to wait for a timeout or a query, one for the answer to a
 	// probe or that query, and one for a second round, because an attempt that follows a gap can be dropped.
 	recoveryRoundTrips = 3
@@ -71,7 +73,7 @@ func (s *simulation) loadDeadlineFlow() {
 		p.workingAt = s.getTime().Add(ir.Duration((duration / 2).Milliseconds()))
 	default:
 		defer s.haltAlternatesTwice(p)()
-		p.spareTime = p.roundTrip + faultFreeSpareTime
+		p.workingAt, p.spareTime = s.getTime().Add(faultFreeSpareTime), p.roundTrip // A stop is reported once it holds a batch.
 	}
 	if limitedTime, isLimited := s.getLimitedTime(p.roundTrip); isLimited {
 		p.spareTime = recoveryRoundTrips*p.roundTrip + limitedTime
@@ -178,6 +180,9 @@ func (s *simulation) sendWithSpareTime(p *deadlinePhase) {
 func (s *simulation) checkDeadlinePhase(p *deadlinePhase, kind string) {
 	start := max(p.workingAt, s.getTime())
 	bound := p.spareTime + p.roundTrip
+	if s.adversary.areAlternatesHalted {
+		bound += 2*s.plan.window + relapseWait
+	}
 	isSettled := func() bool { return s.workload.pendingCount == 0 && s.countUnsettled() == 0 }
 	if !s.waitUntil((start.Sub(s.getTime()) + bound).Std(), isSettled) {
 		s.fail(CheckSlowSettlement, "with %s, %d messages are unsettled after %d ms of a working path whose round trip is %d ms: %s",

@@ -6,7 +6,8 @@
 and gives each deadline a fixed spare time from then (docs/internals/simulator.md). Its first build failed 9 of seeds 1 to 200 under rules version 4,
 and 5 of 1,300 with the fixes of the three reproduced bugs. Two of those five were mistakes of the check: a hub with an outbox of 4 KiB passes four messages per round trip, and a
 full `early_bytes` costs a round whatever the fault. The check now allows for both.
-A later run showed a third: the bound on settlement omitted the window of an alternate link that a policy had selected. The sampled proofs may be `pruned` once the smaller number of retained digests has passed.
+A later run showed a third: the bound on settlement omitted the window of an alternate link that a policy had selected, and the documented wait of 15 s after a relapse.
+With 6 s more to spare behind halted links, none of 500 seeds caught a deadline that is not inherited; now seed 75 does. The sampled proofs may be `pruned` once the smaller number of retained digests has passed.
 
 **Symptom.** With `early_bytes` full, a channel whose messages had two paths or two timeouts advanced by a few messages per round trip, and expired 30 s after the fault.
 
