@@ -70,9 +70,13 @@ var pagePlans = map[string]pagePlan{
 		"hopgate bundle --host host-7":          reasonOtherMachine,
 		"hopgate up --dir /var/lib/hopgate":     reasonOtherMachine,
 	}},
-	"operate/rollouts.md": {excludedLines: map[string]string{"rsync": reasonOtherMachine}, expectedOutput: []string{"change the settings of ledger gamma"}},
+	"operate/rollouts.md": {excludedLines: map[string]string{"rsync": reasonOtherMachine}},
 	"guide/outcomes.md": {excludedLines: map[string]string{
 		"hopgate resolve": "it needs an unknown outcome; TestPrunedDigestsLeaveOutcomesUnknownUntilResolved runs it",
+	}, replacements: map[string]string{
+		"hopgate verify proof.json --id alpha/hub/inbox/5 --digest DIGEST": `hopgate send --json --wait --from alpha --to hub --payload x > sent.json
+			hopgate proof "$(jq -r .id sent.json)" > proof.json
+			hopgate verify proof.json --id "$(jq -r .id sent.json)" --digest "$(jq -r .digest sent.json)"`,
 	}},
 	"reference/performance.md": {skipReason: reasonBenchmark},
 	"reference/promises.md": {

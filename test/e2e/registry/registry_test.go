@@ -67,7 +67,7 @@ func checkRegistryRefusals(n *audited.Network) {
 		{1, "policy set inbox --allowed-senders nobody", "unknown client"},
 		{1, "client add ../outside", "must have 1 to"},
 		{1, "client add Admin", "choose another name"},
-		{1, "registry activate-rules --version 5", "without rules version 5"},
+		{1, "registry activate-rules --version 6", "without rules version 6"},
 		{1, "replica replace relayer-1", "no replica is called"},
 		{1, "link pause alpha hub --dir " + bundle, "operator keys"},
 		{1, "registry resume --dir " + bundle, "operator keys"},
