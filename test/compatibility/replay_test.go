@@ -42,6 +42,11 @@ func TestBlocksOfRulesV4KeepTheirEffect(t *testing.T) {
 	replayArchive(t, "testdata/blocks/rules-4.zip", 4)
 }
 
+// TestBlocksOfRulesV5KeepTheirEffect does the same for the archive that record-blocks.sh writes.
+func TestBlocksOfRulesV5KeepTheirEffect(t *testing.T) {
+	replayArchive(t, "testdata/blocks/rules-5.zip", 5)
+}
+
 func replayArchive(t *testing.T, path string, rulesVersion int) {
 	archive := must(zip.OpenReader(path))
 	t.Cleanup(func() { archive.Close() })

@@ -144,7 +144,7 @@ func checkRegistryLists(n *audited.Network) {
 	n.MustRun("registry", "status")
 	for commandLine, expectedRow := range map[string]string{
 		"policy list":                 "governance all - 2 bypass all all",
-		"ledger list":                 "5 delta 4 100ms 2 true - 4 false",
+		"ledger list":                 "5 delta 4 100ms 2 true - 5 false",
 		"link list":                   "10 alpha,beta committee 0s - removed",
 		"profile list --role watcher": "watcher-1 watcher 1 2 of 2 1 active",
 		"profile list --ledger hub":   "hub-validators validator 1 3 of 4 1 revoked",
