@@ -241,3 +241,35 @@ func mustSucceed(t *testing.T, err error) {
 		t.Fatal(err)
 	}
 }
+
+func TestHopsOfAMessageAtItsDestinationAreThoseOfTheAttemptThatArrived(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		for _, arrivedNumber := range []uint64{1, 2} {
+			sdk := startPendingMessage(t, "", func(m *pendingMessage) {
+				path := m.source.Attempts[0].Path
+				m.source.Attempts = append(m.source.Attempts, &hopgatev1.Attempt{Number: 3, Kind: "deliver", Height: 1000, Path: path})
+				m.destination.Attempt = &hopgatev1.Attempt{Number: arrivedNumber, Kind: "deliver", Path: path}
+			})
+			status := getStatus(t, sdk, "A/C/inbox/2")
+			traced := status.Attempts[1]
+			if status.FollowsFirstAttempt {
+				traced = status.Attempts[0]
+			}
+			if !status.Hops[0].Passed || !status.Hops[1].Passed || traced.Number != arrivedNumber || !strings.HasPrefix(status.Reason, "verified at C") {
+				t.Errorf("the status is %+v, expected the passed hops of attempt %d", status, arrivedNumber)
+			}
+		}
+	})
+}
+
+func TestListNamesTheDecisionBehindAnUnreachableLedger(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		sdk := startPendingMessage(t, "B", func(m *pendingMessage) { m.destination.WaitsFor, m.destination.Verdict = 0, "executed" })
+		listed, _, err := sdk.ReadUnsettledPage(t.Context(), client.MessageFilter{Source: "A"}, nil, 10)
+		mustSucceed(t, err)
+		const expected = "C has decided it as executed; the source has no acknowledgement yet, and ledger B does not answer"
+		if status := listed[0]; status.At != "C" || !status.Hops[0].Passed || status.Reason != expected {
+			t.Errorf("the list has %+v, expected a message at C with the reason %q", status, expected)
+		}
+	})
+}

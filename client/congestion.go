@@ -35,6 +35,9 @@ func (q CongestedQueue) String() string {
 	if q.Stage == "rate_limit" {
 		return subject + " is at its rate limit"
 	}
+	if q.DelayMs == 0 { // A limit outlasts the delay that has started it.
+		return fmt.Sprintf("the %s stage of %s was congested", q.Stage, subject)
+	}
 	return fmt.Sprintf("the %s stage of %s is %d ms late", q.Stage, subject, q.DelayMs)
 }
 

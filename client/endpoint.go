@@ -16,6 +16,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/keys"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/proto/hopgate/v1/hopgatev1connect"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 const (
@@ -208,6 +209,7 @@ func (e *endpoint) isSuspect() bool { return time.Now().UnixNano() < e.suspectUn
 type replicaSet struct {
 	*ranking
 	ledgerName string
+	isRetired  bool
 	endpoints  []*endpoint
 }
 
@@ -220,6 +222,7 @@ func (c *Client) getReplicas(ledger ir.LedgerID) replicaSet {
 		c.preferred[ledger] = &ranking{}
 	}
 	replicas := replicaSet{ranking: c.preferred[ledger], ledgerName: current.GetLedgerName(ledger)}
+	replicas.isRetired = current.GetPhase(ledger) == registry.PhaseRetired
 	for _, name := range current.GetValidators(ledger).Members {
 		if address := current.GetProcess(name).APIAddress; c.endpoints[name] == nil || c.endpoints[name].address != address {
 			c.endpoints[name] = c.newEndpoint(name, address)

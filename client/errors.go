@@ -101,8 +101,12 @@ func convertError(replica *endpoint, err error) *replicaError {
 	return &replicaError{cause: cause, silent: errors.Is(err, errSilent)}
 }
 
-// newUnreachableError reports that no replica of ledgerName gave a usable answer.
-func newUnreachableError(ledgerName string, last *replicaError) *ir.Error {
+// newUnreachableError reports that none of replicas gave a usable answer.
+func newUnreachableError(replicas replicaSet, last *replicaError) *ir.Error {
+	ledgerName := replicas.ledgerName
+	if replicas.isRetired && (last == nil || !last.answered) {
+		return ir.Errorf(ir.CodeUnavailable, "ledger %s does not answer; it is retired, and `hopgate up %[1]s` starts it for reads", ledgerName)
+	}
 	if last == nil {
 		return ir.Errorf(ir.CodeUnavailable, "ledger %s does not answer; `hopgate health` shows why", ledgerName)
 	}

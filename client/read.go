@@ -93,7 +93,7 @@ func readHedged[Request, Response any](ctx context.Context, c *Client, ledger ir
 			if errors.Is(ctx.Err(), context.Canceled) {
 				return nil, ctx.Err()
 			}
-			return nil, newUnreachableError(replicas.ledgerName, last)
+			return nil, newUnreachableError(replicas, last)
 		case <-timer.C:
 			if c.hasMoved(replicas) {
 				return readHedged(ctx, c, ledger, hedge, method, request)
@@ -143,7 +143,7 @@ func readHedged[Request, Response any](ctx context.Context, c *Client, ledger ir
 				if c.discoverMove(ctx, replicas) {
 					return readHedged(ctx, c, ledger, hedge, method, request)
 				}
-				return nil, newUnreachableError(replicas.ledgerName, last)
+				return nil, newUnreachableError(replicas, last)
 			}
 			failureCount++
 			if failureCount < count {

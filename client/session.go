@@ -41,7 +41,7 @@ func (p *Producer) run() {
 			p.abandonAll(failure.cause)
 		default:
 			if p.isStalled() {
-				p.abandonAll(newUnreachableError(replicas.ledgerName, failure))
+				p.abandonAll(newUnreachableError(replicas, failure))
 			}
 			index = policy.selectNext(p.lifetime, replicas, index, failure)
 		}

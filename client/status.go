@@ -207,8 +207,15 @@ func (c *Client) explainArrival(status *Status, id ir.MessageID, destination *ho
 	if destination.GetWaitsFor() == 0 && destination.GetDeferralReason() == "" {
 		return
 	}
-	if count := len(status.Attempts); count == 0 || status.Attempts[count-1].Number <= destination.Attempt.GetNumber() {
+	switch latest := len(status.Attempts) - 1; {
+	case latest < 0 || status.Attempts[latest].Number <= destination.Attempt.GetNumber():
 		status.setArrival(destination)
+	case status.Attempts[latest].Kind == ir.KindDeliver.String() && destination.Attempt != nil:
+		// Unlike a cancellation, a later delivery cannot change the outcome of one that has arrived.
+		status.setArrival(destination)
+		if status.FollowsFirstAttempt = status.Attempts[0].Number == destination.Attempt.Number; !status.FollowsFirstAttempt {
+			status.Attempts[latest] = convertAttempt(destination.Attempt)
+		}
 	}
 	status.At = c.Registry().GetLedgerName(id.Destination)
 	if destination.DeferralReason != "" {

@@ -125,9 +125,10 @@ type Status struct {
 	SavedAt time.Time `json:"saved_at,omitzero"`
 	// Attempts holds the first and the latest attempt of a pending message, or the deciding one. It omits an attempt
 	// that was never sent, so it is empty while the source withholds the message. Hops is then the planned path.
+	// A delivery that waits at the destination replaces a later one.
 	Attempts []Attempt `json:"attempts,omitempty"`
 	// FollowsFirstAttempt is set if Hops and ExpectedBy are those of the first attempt, because that is in transit
-	// and is expected before the latest one.
+	// and is expected before the latest one, or waits at the destination.
 	FollowsFirstAttempt bool `json:"follows_first_attempt,omitempty"`
 
 	// Late marks a pending message that is overdue, or that waits for more than its path's delays. A retry

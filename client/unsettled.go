@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -191,7 +192,8 @@ func (t *listTracer) readPage(
 		status.markLate()
 		// A message that has reached its destination has no blocker on its path, or only that of a retry.
 		hasNoBlocker := status.BlockedBy == "" || status.BlockedBy == BlockedByRetry
-		if sources[index].GetHeader().GetChannelSequence() > 1 && hasNoBlocker && len(candidates) < maxTracesPerPage {
+		mayWait := sources[index].GetHeader().GetChannelSequence() > 1 && hasNoBlocker
+		if (mayWait || status.findSilentTransit() != "") && len(candidates) < maxTracesPerPage {
 			candidates = append(candidates, status)
 		}
 	}
@@ -199,7 +201,15 @@ func (t *listTracer) readPage(
 	return matches, response.NextPageToken, ctx.Err()
 }
 
-// findPredecessors asks the destinations of ordered messages what those wait for there.
+// findSilentTransit returns the intermediate ledger at which the trace has ended without an answer, or "".
+func (s *Status) findSilentTransit() string {
+	if index := slices.IndexFunc(s.Hops, func(hop Hop) bool { return hop.Unknown }); index >= 0 && index+1 < len(s.Hops) {
+		return s.Hops[index].To
+	}
+	return ""
+}
+
+// findPredecessors asks the destinations of messages what those wait for there, and whether they have passed a silent ledger.
 func (t *listTracer) findPredecessors(ctx context.Context, statuses []*Status) {
 	var group sync.WaitGroup
 	for _, status := range statuses {
@@ -212,6 +222,12 @@ func (t *listTracer) findPredecessors(ctx context.Context, statuses []*Status) {
 			destination, err := t.client.readDestination(ctx, query)
 			if err != nil {
 				t.unreachable.Store(id.Destination, nil)
+			}
+			if transit := status.findSilentTransit(); transit != "" && query.hasDecided(destination) {
+				status.At = status.Hops[len(status.Hops)-1].To
+				status.Reason = fmt.Sprintf("%s has decided it as %s; the source has no acknowledgement yet, and ledger %s does not answer",
+					status.At, destination.Verdict, transit)
+				status.setArrival(destination)
 			}
 			t.client.explainArrival(status, id, destination)
 			status.markLate()
@@ -237,6 +253,9 @@ func (t *listTracer) traceAttempt(ctx context.Context, status *Status, source *h
 	case isTraced && trace.height < attempt.Height && trace.BlockedBy.isPathFault():
 		// Links are FIFO queues, so the fault also holds up every later attempt on the path.
 		status.BlockedBy, status.Reason = trace.BlockedBy, trace.Reason
+		for index := range min(len(status.Hops), len(trace.Hops)) {
+			status.Hops[index].Unknown = trace.Hops[index].Unknown
+		}
 		return
 	case *budget == 0:
 		return

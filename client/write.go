@@ -271,7 +271,7 @@ func (c *Client) SubmitTransaction(ctx context.Context, ledgerName string, encod
 			if ctx.Err() == nil && c.lifetime.Err() == nil {
 				continue
 			}
-			err = newUnreachableError(ledgerName, last)
+			err = newUnreachableError(replicas, last)
 		}
 		if mayBeFinal {
 			err = newUnknownFateError(err)

@@ -63,3 +63,13 @@ func TestInterruptedRepairKeepsTheSyncedIndex(t *testing.T) {
 	a.runArchiver(0, history, 1)
 	a.expectDefects()
 }
+
+func TestLostLastSegmentIsADefect(t *testing.T) {
+	directory := t.TempDir()
+	appendUpTo(t, directory, defaultSegmentSize, 1, 5)
+	appendUpTo(t, directory, 1, 1, 6)
+	requireNoError(t, os.Remove(segment{directory, 6}.getPath(segmentSuffix)))
+	if found, defects, err := findRecord(directory, newID(1, 6)); found != nil || len(defects) == 0 || err != nil {
+		t.Errorf("got %v, the defects %q and the error %v, expected only a defect", found, defects, err)
+	}
+}

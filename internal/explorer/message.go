@@ -22,6 +22,8 @@ type messageView struct {
 	*client.Status
 	Hops   []hopView      `json:"hops"`
 	Advice *health.Advice `json:"advice,omitempty"`
+	// Retired lists those of Unreachable that are retired, and so no problem of the network.
+	Retired []string `json:"retired,omitempty"`
 	// Now is the server's clock, against which the page counts down.
 	Now time.Time `json:"now"`
 }
@@ -63,10 +65,14 @@ func (s *server) getMessage(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return messageView{
-		Status: status, Hops: describeHops(s.network.Registry(), status),
-		Advice: health.GetAdvice(status), Now: time.Now(),
-	}, nil
+	current := s.network.Registry()
+	view := messageView{Status: status, Hops: describeHops(current, status), Advice: health.GetAdvice(status), Now: time.Now()}
+	for _, name := range status.Unreachable {
+		if ledger := current.GetLedgerByName(name); ledger != nil && ledger.Phase == registry.PhaseRetired {
+			view.Retired = append(view.Retired, name)
+		}
+	}
+	return view, nil
 }
 
 func describeHops(current *registry.Registry, status *client.Status) []hopView {

@@ -26,7 +26,8 @@ func (d *diagnosis) diagnoseClients(ledger *registry.Ledger) (findings []Finding
 					ledger.Name, burst.Name, burst.Code)
 				problem.Remedy = "let its messages settle, lower its rate, or raise the limit with `hopgate ledger set`"
 				if burst.Code == ir.CodeBacklogFull {
-					problem.Remedy += "; if its error names idempotency keys, send with another client until they expire"
+					problem.Remedy += "; no setting raises two limits: if its error names idempotency keys, send with another client " +
+						"until they expire, and if its error names ordered channels, remove closed ones with `hopgate channel delete`"
 				}
 				addFinding(burst.Name, problem)
 			}

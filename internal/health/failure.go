@@ -38,8 +38,9 @@ var adviceByVerdict = map[string]Advice{
 		Remedy:      "That failure has closed the channel, so",
 	},
 	ir.VerdictIDConflict.String(): {
-		Explanation: "The destination decided another message under this ID, so this one did not execute.",
-		Remedy:      "Repair the stream as `hopgate health` advises. Then",
+		Explanation: "The digest is not that of the message that the destination decided under this ID, so no message with this digest executed.",
+		Remedy: "If you gave the digest, first check it, and ask without it for the message that the source has. " +
+			"If the digest is right, repair the stream as `hopgate health` advises. Then",
 	},
 	ir.VerdictApplicationError.String(): {
 		Explanation: "The application ran and returned an error, and its writes were rolled back.",
@@ -66,7 +67,11 @@ func GetAdvice(status *client.Status) *Advice {
 	if !isFound {
 		return nil
 	}
-	if status.State == client.StateFailed {
+	// Only a retirement makes an expire attempt before the deadline.
+	if status.Verdict == ir.VerdictCancelled.String() && len(status.Attempts) > 0 && status.Attempts[0].Kind == ir.KindExpire.String() {
+		advice.Explanation = "The retirement of its source or destination cancelled the message before it executed, and it never will."
+		advice.Remedy = "A retired ledger sends and receives nothing. If the message is still needed, use other ledgers."
+	} else if status.State == client.StateFailed {
 		advice.Remedy += " " + getResendAdvice(status)
 	}
 	if status.Resolved && status.ResolvedVerdict == "" && status.State == client.StateFailed {

@@ -55,11 +55,18 @@ func readLocalState(directory netdir.Directory, process *registry.Process) (loca
 		entries, err := os.ReadDir(directory.GetDataDirectory(process.Name))
 		local.IsDataMissing = errors.Is(err, fs.ErrNotExist) || err == nil && len(entries) == 0
 	}
-	path := filepath.Join(directory.GetProcessDirectory(process.Name), keys.CredentialsFile)
-	if pair, err := tls.LoadX509KeyPair(path, path); err == nil {
-		local.CertificateExpiry = pair.Leaf.NotAfter
-	}
+	local.CertificateExpiry = readCertificateExpiry(directory, process.Name)
 	return local
+}
+
+// readCertificateExpiry returns zero if directory has no readable certificate of the process called name.
+func readCertificateExpiry(directory netdir.Directory, name string) time.Time {
+	path := filepath.Join(directory.GetProcessDirectory(name), keys.CredentialsFile)
+	pair, err := tls.LoadX509KeyPair(path, path)
+	if err != nil {
+		return time.Time{}
+	}
+	return pair.Leaf.NotAfter
 }
 
 func readLastLine(path string) ([]byte, error) {

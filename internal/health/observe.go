@@ -45,6 +45,8 @@ type Observation struct {
 	PermittedLedgers []string
 	// UnstartedLedgers names the ledgers whose first-start permits the directory has.
 	UnstartedLedgers []string
+	// OperatorCertificateExpiry is that of netdir.OperatorTool, or zero if the directory lacks its certificate.
+	OperatorCertificateExpiry time.Time
 }
 
 // LedgerObservation is what a ledger's API answered. Overview is nil if Err is set.
@@ -91,6 +93,7 @@ func (o *Observer) NewTLSConfig(processName string) *tls.Config { return o.newTL
 // ObserveNetwork observes every ledger and process once.
 func (o *Observer) ObserveNetwork(ctx context.Context, window time.Duration) Observation {
 	observed := Observation{Registry: o.Client.RefreshRegistry(ctx), Time: time.Now(), Window: window}
+	observed.OperatorCertificateExpiry = readCertificateExpiry(o.directory, netdir.OperatorTool)
 	for _, record := range observed.Registry.Records().Ledgers { // First, because a leader may consume a permit meanwhile.
 		if o.directory.HasRestorePermit(record.Name, record.Incarnation) {
 			observed.PermittedLedgers = append(observed.PermittedLedgers, record.Name)

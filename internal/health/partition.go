@@ -61,6 +61,12 @@ func (d *diagnosis) describePartition(name string, peers []string) *Problem {
 	problem := newProblem(CausePartition, "%s is cut off from %s: all are running, but pings between them are lost",
 		name, formatNames(peers))
 	problem.Remedy = "repair the network or firewall between " + name + " and those processes; no restart is needed"
+	// A process that lacks CPU can answer a probe in time, and still miss a ping.
+	hasCPU := func(process string) bool { return d.Processes[process].Load.RunQueueRatio < 1 }
+	if starved := slices.DeleteFunc(append([]string{name}, peers...), hasCPU); len(starved) > 0 {
+		problem.Reason += ", or late because of a lack of CPU on " + formatNames(starved)
+		problem.Remedy = "give " + formatNames(starved) + " more CPU, or lower the load; only if the finding remains, " + problem.Remedy
+	}
 	return problem
 }
 

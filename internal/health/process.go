@@ -311,7 +311,7 @@ func (d *diagnosis) listDiskSymptoms(replica *client.ReplicaStatus, observed *Pr
 	cause, event := CauseRecovering, "has restarted"
 	switch {
 	case observed.Replica.WasDiskCorrupt:
-		cause, event = CauseDiskCorrupt, "erased its corrupt data directory"
+		cause, event = CauseDiskCorrupt, "set its corrupt data directory aside"
 	case observed.Replica.WasDiskEmpty:
 		cause, event = CauseDiskEmpty, "started on an empty data directory"
 	case isOld:

@@ -20,7 +20,7 @@ func (d *diagnosis) diagnoseVersions() (findings []Finding) {
 		}
 		if linked > active && linked != math.MaxUint32 {
 			problem := newProblem(CauseVersionInactive, "version %d is active, and the replicas' binary has version %d",
-				active, linked).setRemedy("once no host will return to an older binary, run %s", command)
+				active, linked).setRemedy("once every host has this binary, run %s", command)
 			findings = append(findings, Finding{Kind: KindRegistry, Name: name, Condition: OK, Problem: *problem})
 		}
 	}
@@ -45,6 +45,20 @@ func (d *diagnosis) diagnoseHandover() []Finding {
 	problem := newProblem(CauseRotationUnconfirmed, "the replaced operator keys can still move the sequencer, which stops ledgers").
 		setRemedy("while the sequencer and another ledger answer, run %s", "registry resume")
 	return []Finding{{Kind: KindRegistry, Name: "operators", Condition: Degraded, Problem: *problem}}
+}
+
+// diagnoseOperatorCertificate returns a finding if the certificate of netdir.OperatorTool has expired, or soon does.
+func (d *diagnosis) diagnoseOperatorCertificate() []Finding {
+	expiry, cause, verb := d.OperatorCertificateExpiry, CauseCertificateExpiring, "expires"
+	if expiry.IsZero() || expiry.Sub(d.Time) >= expiryWarningPeriod {
+		return nil
+	}
+	if expiry.Before(d.Time) {
+		cause, verb = CauseCertificateExpired, "expired"
+	}
+	problem := newProblem(cause, "the TLS certificate of the operator's commands %s on %s", verb, formatDate(expiry)).
+		setRemedy("run %s", "certificate renew "+netdir.OperatorTool)
+	return []Finding{{Kind: KindProcess, Name: netdir.OperatorTool, Condition: Degraded, Problem: *problem}}
 }
 
 // diagnosePlacement returns a finding for each ledger that the failure of one host would stop.

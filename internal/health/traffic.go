@@ -181,6 +181,10 @@ func (d *diagnosis) diagnoseChannels(ledger *registry.Ledger) (findings []Findin
 		finding.Problem = *newProblem(CauseChannelClosed, "closed because %s failed",
 			cmp.Or(finding.MessageID, "a message")).
 			setRemedy("send the failed messages again, on a new channel or after `hopgate channel delete`")
+		if channel.Sender == "" {
+			finding.Remedy = "the application owns the channel, and may have resent on another; " +
+				"once it needs no repair, remove this one with `hopgate channel delete --sender=`"
+		}
 		// A restore closes only clients' channels, and records no failed message.
 		if channel.FailedSequence == 0 && channel.Sender != "" && ledger.Incarnation > 0 {
 			finding.Problem = *newProblem(CauseChannelClosed,

@@ -2,6 +2,7 @@ package metrics
 
 import (
 	"strconv"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -16,12 +17,20 @@ type overheadHistograms [ir.MaxHops]stage.Histogram
 
 // Overhead records how much later than their paths' floors messages execute. It belongs to the
 // replica's actor and is not replicated. The zero value is ready.
-type Overhead struct{ histograms overheadHistograms }
+type Overhead struct {
+	// GetApplyLag, unless nil, returns how long the block that is being applied has been final.
+	GetApplyLag func() time.Duration
+	histograms  overheadHistograms
+}
 
 // ObserveHistory records the executions of one block.
 func (o *Overhead) ObserveHistory(current *registry.Registry, history *ir.History) {
 	// A floor includes the destination's finality delay, which follows the deciding block's time.
 	finalAt := history.Checkpoint.Time.Add(current.GetLedger(history.Checkpoint.Ledger).FinalityDelay)
+	var applyLag time.Duration
+	if o.GetApplyLag != nil {
+		applyLag = o.GetApplyLag()
+	}
 	var path ir.Path
 	var floor ir.Duration
 	for index := range history.Decisions {
@@ -33,7 +42,7 @@ func (o *Overhead) ObserveHistory(current *registry.Registry, history *ir.Histor
 			path, floor = packet.Attempt.Path, routing.GetFloor(current, packet.Attempt.Path)
 		}
 		hops := decision.Packet.Hops()
-		o.histograms[len(hops)-1].Observe(max(finalAt.Sub(hops[0].Checkpoint.Time)-floor, 0).Std())
+		o.histograms[len(hops)-1].Observe(max(finalAt.Sub(hops[0].Checkpoint.Time)-floor, 0).Std() + applyLag)
 	}
 }
 

@@ -3,6 +3,7 @@ package metrics
 import (
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/fallowmere/hopgate/internal/stage"
 	"github.com/fallowmere/hopgate/internal/topology"
@@ -76,4 +77,14 @@ func BenchmarkObserveHistory(b *testing.B) {
 		overhead.ObserveHistory(current, history)
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(history.Decisions)), "ns/message")
+}
+
+func TestOverheadIncludesTheDestinationsApplyLag(t *testing.T) {
+	overhead := Overhead{GetApplyLag: func() time.Duration { return 11 * time.Second }}
+	overhead.ObserveHistory(newRegistry(), &ir.History{
+		Checkpoint: ir.Checkpoint{Ledger: 3, Time: decidedAt}, Decisions: []ir.Decision{newDecision(ir.VerdictExecuted, 100+250, 6)},
+	})
+	if sum := overhead.histograms[0].SumSeconds; sum != 11.25 {
+		t.Errorf("the overhead is %v s, expected 11.25 s", sum)
+	}
 }

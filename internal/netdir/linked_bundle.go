@@ -58,6 +58,11 @@ func (d Directory) listLinkedPaths() []string {
 	return []string{d.GetManifestPath(), d.GetProcessDirectory(""), d.getFaultHooksPath()}
 }
 
+// IsVolumeOfOtherProcess reports whether the directory is a container's volume, and not that of the process called name.
+func (d Directory) IsVolumeOfOtherProcess(name string) bool {
+	return d.isVolume() && !d.HasProcessRun(name)
+}
+
 // isVolume reports whether LinkBundle has made the directory.
 func (d Directory) isVolume() bool {
 	return !slices.ContainsFunc(d.listLinkedPaths(), func(path string) bool {

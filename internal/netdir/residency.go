@@ -179,7 +179,7 @@ func (r *Residency) CheckProcess(process *registry.Process) error {
 		return ir.Errorf(ir.CodeInvalidArgument, "%s has no keys of %s, which belongs to host %s; "+
 			"run the command there or, if this is that host, %s", d, process.Name, process.Host, remedy)
 	}
-	if d.isVolume() && !d.HasProcessRun(process.Name) {
+	if d.IsVolumeOfOtherProcess(process.Name) {
 		return ir.Errorf(ir.CodeInvalidArgument, "%s is not the volume of %s; run the command in that process's container", d, process.Name)
 	}
 	minGeneration := r.Replacements[process.Name]

@@ -64,6 +64,7 @@ func (n *node) runReplica(ctx context.Context, limits resources) (err error) {
 	var replica *ledger.Replica
 	if err := n.startTransport(func(env actor.Environment) actor.Actor {
 		replica = n.newReplica(env, record, disk, lastResult)
+		n.overhead.GetApplyLag = replica.GetApplyLag
 		n.keepTimeSaved(env, replica)
 		return linkstate.NewMonitor(env, replica, linkstate.Config{
 			Ledger: record.ID, Keyring: n.Directory.GetProcessKeyring(n.Name), Signatures: n.signatures,

@@ -36,6 +36,9 @@ type Retirement struct {
 	CheckApplications func(ctx context.Context, ledgerName string) error
 }
 
+// minCancellationTimeout is the shortest wait for the cancellations of a retirement that is not forced.
+const minCancellationTimeout = time.Minute
+
 // RetireLedger takes the ledger called name through the phases of a retirement. The registry has the phase, so a
 // repeated call continues an interrupted one.
 func (o *Operator) RetireLedger(ctx context.Context, name string, options Retirement) error {
@@ -158,7 +161,11 @@ func (o *Operator) drainLedger(ctx context.Context, id ir.LedgerID, options Reti
 		if err := o.enterPhase(ctx, id, registry.PhaseCancelling, "cancel the messages of ledger "+name); err != nil {
 			return err
 		}
-		left = o.waitForDrain(ctx, id, options.DrainTimeout)
+		timeout := options.DrainTimeout
+		if !options.IsForced {
+			timeout = max(timeout, minCancellationTimeout)
+		}
+		left = o.waitForDrain(ctx, id, timeout)
 	}
 	switch {
 	case left.isEmpty() || ctx.Err() != nil:

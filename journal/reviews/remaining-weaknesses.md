@@ -1,6 +1,7 @@
 # Weaknesses that remain under rules version 3
 
-The README lists the bugs that have been shown. This page has the reasons for those without a page of their own, and the suspicions that nobody has reproduced.
+This page records the state at rules version 3: why some shown bugs stayed, and which suspicions nobody had reproduced. Later releases have fixed several of both.
+The bugs that are open today are the [known issues](../../README.md#known-issues).
 
 ## Shown, and not fixed
 
@@ -45,10 +46,8 @@ Model testers and developers reported these from reading, or saw them once.
 - Under a leader of ea271bc, an upgraded follower that catches up may hold the state of earlier terms in memory.
 - A slow check of a resolution delays the later transactions of its stream.
 - On slow links, many queued rolling restarts could keep colliding.
-- An archive directory that loses only its last segments looks like one that is behind. The archiver's next run copies or reports those records, except those of blocks that a restore has lost.
 - A proposal that ea271bc left pending has no record of its recipient, so abandoning it reserves no revision number.
 - `ledger restore` activates rules version 3 while agents still run ea271bc, which `activate-rules` refuses. `health` then names them.
-- `health` does not report an expired certificate of the operator's tool.
 - A step of over 24 hours that is accepted after a restore may end the wait for the archiver at once.
 - 5 of 1,809 archive lookups that ran beside `archive --follow` briefly reported an incomplete archive.
 - While the sequencer is down, one failed probe lets a resumed replacement keep its disk. If that disk is damaged, the replica may not start.

@@ -60,7 +60,7 @@ func newHealthCommand(c *command.Context) *cobra.Command {
 			c.Logf("%d unknown, because this client was refused or a read failed", counts[health.Unknown])
 		}
 		if closedCount > 0 {
-			c.Logf("closed channels: %d; their senders must send the failed messages again", closedCount)
+			c.Logf("closed channels: %d; each stays listed until `hopgate channel delete`, also after its messages were sent again", closedCount)
 		}
 		if counts[health.Stuck]+counts[health.Unknown] > 0 || *strict && counts[health.Degraded] > 0 {
 			return command.ErrReported

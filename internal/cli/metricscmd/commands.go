@@ -98,7 +98,7 @@ func printProcesses(c *command.Context, host string) error {
 			return command.UsageErrorf("the network has several hosts, such as %s and %s; name this machine with --host",
 				records[0].Host, record.Host)
 		}
-		if host != "" && record.Host != host {
+		if host != "" && record.Host != host || c.Directory.IsVolumeOfOtherProcess(record.Name) {
 			continue
 		}
 		state, err := c.Directory.GetProcessState(record.Name)

@@ -205,7 +205,7 @@ func TestDiskFaults(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	expectDiagnosis(health.CauseStopped, "erased its corrupt data directory")
+	expectDiagnosis(health.CauseStopped, "set its corrupt data directory aside")
 	n.MustRun("chaos", "kill", follower)
 	n.MustRun("up")
 	for _, finding := range testnet.RunJSON[health.Finding](n.Network, "health") {

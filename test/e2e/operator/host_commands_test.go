@@ -117,8 +117,7 @@ func TestRetiredLedgerKeepsItsProofsAndIsIgnored(t *testing.T) {
 	requireFailure(t, network.Run("send", "--from", "a", "--to", "b", "--payload", "x"), "ledger b is being retired")
 	network.MustRun("ledger", "resume", "b")
 	second := strings.TrimSpace(network.MustRun("send", "--from", "a", "--to", "b", "--payload", "x"))
-	// The first call ends its second wait at once too.
-	network.Run("ledger", "retire", "b", "--drain-timeout", "0s", "--cancel-pending")
+	network.MustRun("ledger", "retire", "b", "--drain-timeout", "0s", "--cancel-pending")
 	network.MustRun("ledger", "retire", "b")
 
 	var proofPaths []string

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/fallowmere/hopgate/internal/api"
+	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/testnet"
 )
 
@@ -127,4 +128,16 @@ func TestFilterWithAnUnknownNameIsRefused(t *testing.T) {
 			t.Errorf("the response to %s is %s, expected %q", path, body, expected)
 		}
 	}
+}
+
+func TestKnownIssueFailedListOfASenderHasOtherCallers(t *testing.T) {
+	f := startFixture(t, triangleTopology+"\nclients: [{name: alice}, {name: bob}]")
+	f.runCommand("chaos halt a b")
+	f.runCommand("chaos halt a c")
+	f.runCommand(`call --ledger a --app lending --input {"method":"mint","account":"alice","amount":1000}`)
+	f.runCommand(`call --client alice --ledger a --app lending --input ` +
+		`{"method":"borrow","ledger":"b","collateral":300,"amount":200,"timeout_ms":2000}`)
+	const failedList, id = "messages --failed --ledger a --to b --sender ", "a/b/lending/1"
+	f.waitForOutput(failedList+"alice", id)
+	knownissue.Expect(t, strings.Contains(f.runCommand(failedList+"bob"), id), "the failed messages of bob include that of alice's call")
 }

@@ -2,6 +2,7 @@ import type { Failure } from "./types";
 
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 30_000;
+const HTTP_BAD_REQUEST = 400;
 
 export class ApiError extends Error {
   constructor(
@@ -45,7 +46,7 @@ export interface Resource<T> {
   error?: ApiError;
 }
 
-/** Loads a resource every `intervalMs` while the tab is visible, until `signal` aborts or `isFinal` accepts the value. */
+/** Loads a resource every `intervalMs` while the tab is visible, until `signal` aborts, the request is invalid, or `isFinal` accepts the value. */
 export function pollResource<T>(
   load: () => Promise<T>,
   signal: AbortSignal,
@@ -67,6 +68,7 @@ export function pollResource<T>(
     }
     if (signal.aborted) return;
     onChange();
+    if (resource.error?.status === HTTP_BAD_REQUEST) return; // A repeat would be refused too.
     if (resource.value === undefined) setTimeout(() => void refresh(), POLL_INTERVAL_MS);
     else if (!isFinal?.(resource.value)) setTimeout(() => void refresh(), intervalMs);
   };

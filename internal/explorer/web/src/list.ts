@@ -101,7 +101,7 @@ export function showList<T>(page: Page, definition: ListDefinition<T>): void {
     ),
     renderCard(
       parameters.ledger ? `At ${parameters.ledger}` : "All ledgers",
-      `${formatRowCount(list)}, ${definition.order}`,
+      [formatRowCount(list), createElement("span", "default-order", `, ${definition.order}`)],
       countedParameter && Object.keys(list.counts).length > 0 && renderCounts(countedParameter, list.counts),
       renderRows(list),
       createElement(

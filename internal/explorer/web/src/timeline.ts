@@ -80,7 +80,10 @@ function getTracedAttempt({ attempts, follows_first_attempt: followsFirst }: Sta
 }
 
 export function getRequestName(status: Status): string | undefined {
-  const kind = getTracedAttempt(status)?.kind ?? "";
+  const { kind = "", time } = getTracedAttempt(status) ?? {};
+  // Only a retirement makes an expire attempt before the deadline.
+  const isEarly = status.verdict ? status.verdict === "cancelled" : Date.parse(time ?? "") < Date.parse(status.deadline ?? "");
+  if (kind === "expire" && isEarly) return "Cancellation by a retirement";
   // On a closed channel the source makes cancel attempts by itself, to get the verdict.
   const isChannelClosed = (status.verdict ?? status.blocked_by) === "channel_closed";
   return kind === "cancel" && isChannelClosed ? "Verdict request" : REQUEST_NAMES[kind];
@@ -117,7 +120,8 @@ function renderTimeline(status: Status, proof: ValidProof | undefined, now: numb
   const [source = "", destination = ""] = status.id.split("/");
   const attempt = getTracedAttempt(status);
   const sentAt = proof?.sent_at ? new Date(proof.sent_at).toISOString() : attempt?.time;
-  const currentIndex = hops.findIndex(({ passed }) => !passed);
+  const isWithheld = !attempt && !verdict && status.saved_at !== undefined;
+  const currentIndex = isWithheld ? undefined : hops.findIndex(({ passed }) => !passed);
   const renderHop = (hop: Hop, index: number) =>
     renderStep(
       hop.refusal ? "failed" : hop.passed ? "done" : index === currentIndex ? "current" : "future",
@@ -129,7 +133,7 @@ function renderTimeline(status: Status, proof: ValidProof | undefined, now: numb
       index === currentIndex && renderCountdown(hop, now),
     );
   const outcomeState = !verdict
-    ? currentIndex < 0
+    ? currentIndex === -1
       ? "current"
       : "future"
     : status.status === "failed"
@@ -146,11 +150,12 @@ function renderTimeline(status: Status, proof: ValidProof | undefined, now: numb
     "ol",
     "timeline",
     renderStep(
-      "done",
+      isWithheld ? "current" : "done",
       createElement("span", "", attempt || verdict ? "Sent from " : "Saved on ", renderLedgerLink(source)),
       sentAt ?? status.saved_at,
       undefined,
       attempt && createElement("div", "muted", `${getAttemptLabel(status, attempt)} attempt, ${attempt.kind}`),
+      isWithheld && createElement("div", "muted", "Held at the source"),
     ),
     hops.map(renderHop),
     renderStep(

@@ -104,6 +104,8 @@ export interface Status {
   at?: string;
   digest?: string;
   outcome_unknown?: boolean;
+  /** The unreachable ledgers that are retired. */
+  retired?: string[];
   unconfirmed?: { verdict: string; digest?: string };
   needs_resolution?: boolean;
   resolved?: boolean;

@@ -202,7 +202,7 @@ function renderUnsettled(ledger: Ledger, { unsettled }: LedgerDetails): Child {
 }
 
 function renderExecutions(ledger: Ledger, { executions }: LedgerDetails): Child {
-  const note = renderListNote("decided here, newest first", "decisions", ledger.name, ledger.executed + ledger.failed);
+  const note = renderListNote("the newest that were decided here", "decisions", ledger.name, ledger.executed + ledger.failed);
   return renderCard(
     "Recent executions",
     note,

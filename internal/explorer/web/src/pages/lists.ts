@@ -90,7 +90,7 @@ export function showMessages(page: Page): void {
       ...MESSAGE_FIELDS,
       ["via", "Via X or A,B"],
       ["overdue", "Overdue", "checkbox"],
-      ["unknown", "Outcome unknown", "checkbox"],
+      ["unknown", "Needs resolution", "checkbox"],
     ],
     pollIntervalMs: UNCACHED_POLL_INTERVAL_MS,
     renderRows: (rows) =>
@@ -172,7 +172,8 @@ export function showRefusals(page: Page): void {
     path: "refusals",
     title: "Refusals",
     description:
-      "Evidence that a ledger refused. The link and the message are what the evidence claimed, and may be forged.",
+      "Evidence that a ledger refused. The link and the message are what the evidence claimed, and may be forged. " +
+      "Of backlog_full, duplicate_message and callback errors that exceed a client's share of the log, it has only a sample.",
     order: "newest first",
     emptyText: "No refusals.",
     fields: SEARCH_FIELDS,

@@ -146,7 +146,9 @@ function renderWaitReason(status: Status, now: number): Child {
       "actions",
       blockerId &&
         createElement("span", "", blocker === "channel_closed" ? "Closed by " : "Waits for ", renderMessageLink(blockerId)),
-      createElement("a", { href: buildUrl("problems") }, "Show the network's problems"),
+      status.retired
+        ? renderReason(`Retired: ${status.retired.join(", ")}. \`hopgate up ${status.retired.join(" ")}\` starts a retired ledger for reads.`)
+        : createElement("a", { href: buildUrl("problems") }, "Show the network's problems"),
     );
   return renderNotice(late ? "warning" : "active", title, renderReason(reason), expectation, links);
 }

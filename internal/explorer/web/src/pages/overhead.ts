@@ -29,7 +29,8 @@ export function showOverhead({ root, parameters, signal }: Page): void {
       root,
       renderHeading(
         "Overhead",
-        "How much later messages execute than their paths' finality delays and challenge windows require, in about the last 10 s.",
+        "How much later messages execute than their paths' finality delays and challenge windows require, in about the last 10 s. " +
+          "It counts from the block that sent the deciding attempt, so it omits the wait for that block and lost attempts.",
       ),
       renderResource(overhead, (value) => renderOverhead(value, parameters.has("all"))),
     );
