@@ -19,4 +19,5 @@ The cause `partition` stays for starved processes. Dropping the finding would hi
 
 **Open, without an attempt.** Each has an expected-failure test: a dry run of a restore skips no witness; `messages --failed --sender` lists the messages of every caller;
 a complete archive can be unverified after a restore below rules version 4; an index of ea271bc can hide a repaired record; and the TypeScript SDK refuses a batch with two
-messages of one ordered channel below rules version 4. Splitting that batch would not help one with an idempotency key, which names one transaction.
+messages of one ordered channel below rules version 4. Splitting that batch would not help one with an idempotency key, which names one transaction. And after an unknown fate
+in a middle part, the SDK's recovery would let the channel's next batch pass the parts that were never sent.

@@ -139,5 +139,6 @@ func TestKnownIssueFailedListOfASenderHasOtherCallers(t *testing.T) {
 		`{"method":"borrow","ledger":"b","collateral":300,"amount":200,"timeout_ms":2000}`)
 	const failedList, id = "messages --failed --ledger a --to b --sender ", "a/b/lending/1"
 	f.waitForOutput(failedList+"alice", id)
+	f.runCommand("send --client bob --from a --to b --payload x") // The list of a client without a candidate is empty.
 	knownissue.Expect(t, strings.Contains(f.runCommand(failedList+"bob"), id), "the failed messages of bob include that of alice's call")
 }
