@@ -36,7 +36,7 @@ var (
 	unknownKeyPattern   = regexp.MustCompile(`(?s)field (.*) not found in type .*`)
 	repeatedKeyPattern  = regexp.MustCompile(`(?s)field (.*) already set in type .*`)
 	wrongTypePattern    = regexp.MustCompile("(?s)^(line \\d+): cannot unmarshal (\\S+)( `.*`)? into (.+)$")
-	thousandsPattern    = regexp.MustCompile(`^\+?[1-9]\d{0,2}\.\d{3}$`)
+	thousandsPattern    = regexp.MustCompile(`^\+?[1-9][\d_]*\.\d{3}$`)
 	leadingZeroPattern  = regexp.MustCompile(`^\+?0[\d_]+$`)
 	quotedNumberPattern = regexp.MustCompile("^`\\d+`$")
 
@@ -233,7 +233,7 @@ func checkScalars(parent *yaml.Node, integerKeys []string, problems *problemList
 		case isInteger && leadingZeroPattern.MatchString(value.Value):
 			problems.add(node.Line, "%s is %s, which YAML can read as octal; write %s", key, value.Value,
 				cmp.Or(strings.TrimLeft(value.Value, "+0_"), "0"))
-		case slices.Contains(allowListKeys, key) && (value.Tag == "!!null" || value.Tag == "!!seq" && len(value.Content) == 0):
+		case slices.Contains(allowListKeys, key) && (value.Tag == "!!null" || value.Kind == yaml.SequenceNode && len(value.Content) == 0):
 			problems.add(parent.Content[index-1].Line, "%s is empty; list at least one, or omit the key to allow all", key)
 		case node.Tag == "!!null" && parent.Kind == yaml.SequenceNode:
 			problems.add(node.Line, "the list item is empty")

@@ -86,6 +86,8 @@ func TestValueIsReadAsMeantOrRefused(t *testing.T) {
 		`ledgers: [{finality_delay_ms: "400"}]`:       "line 1: the value is the text `400`, expected a whole number without quotes",
 		application + "allowed_senders: []":           "line 3: allowed_senders is empty",
 		application + "allowed_sources:\n    # - a\n": "line 3: allowed_sources is empty",
+		application + "allowed_senders: !x []":        "line 3: allowed_senders is empty",
+		"links: [{challenge_window_ms: 1_000.000}]":   "which is ambiguous",
 		application + "policy: {protocols: []}":       "line 3: protocols is empty",
 		"ledgers: []\n---\nlinks: []\n":               "data after its first document",
 	} {

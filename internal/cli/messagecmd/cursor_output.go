@@ -26,10 +26,7 @@ func openCursorOutput(writer io.Writer) (*cursorOutput, error) {
 	if err != nil {
 		return nil, err
 	}
-	if info.Mode().IsRegular() && info.Size() > 0 {
-		err = endPartialLine(file, info.Size())
-	}
-	return &cursorOutput{writer: writer, file: file, fileType: info.Mode().Type()}, err
+	return &cursorOutput{writer: writer, file: file, fileType: info.Mode().Type()}, nil
 }
 
 // writeLines writes whole lines. To a pipe or socket it writes the last one only when the others are read. A reader
@@ -37,6 +34,9 @@ func openCursorOutput(writer io.Writer) (*cursorOutput, error) {
 func (o *cursorOutput) writeLines(ctx context.Context, lines []byte) error {
 	if len(lines) == 0 {
 		return nil
+	}
+	if o.fileType.IsRegular() {
+		return writeToFile(o.file, lines)
 	}
 	if o.fileType != fs.ModeNamedPipe && o.fileType != fs.ModeSocket {
 		_, err := o.writer.Write(lines)

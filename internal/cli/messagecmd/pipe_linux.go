@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"time"
@@ -17,21 +18,70 @@ const pipePollTimeoutMs = 100
 // No event reports an empty socket, so waitForSocketReader polls at an interval that doubles between these bounds.
 const minSocketPollInterval, maxSocketPollInterval = 20 * time.Microsecond, 10 * time.Millisecond
 
-// writeToReader writes data to a pipe or socket, and returns nil once the reader has read it.
-func writeToReader(ctx context.Context, stream *os.File, fileType fs.FileMode, data []byte) error {
-	// The kernel interleaves writes above PIPE_BUF with those of other workers. Unlike flock, this lock also excludes a
-	// process that has inherited the same descriptor.
-	if err := unix.FcntlFlock(stream.Fd(), unix.F_SETLKW, &unix.Flock_t{Type: unix.F_WRLCK}); err != nil {
-		return os.NewSyscallError("fcntl", err)
-	}
-	_, err := stream.Write(data)
-	if err = errors.Join(err, unix.FcntlFlock(stream.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_UNLCK})); err != nil {
+// The bytes of an output that workers lock. A lock needs no data there.
+const writerLockOffset, partialLineLockOffset = 0, 1
+
+func setLock(output *os.File, command int, lockType int16, offset int64) error {
+	return os.NewSyscallError("fcntl", unix.FcntlFlock(output.Fd(), command, &unix.Flock_t{Type: lockType, Start: offset, Len: 1}))
+}
+
+// runExclusively runs write while no other worker writes to output. Unlike flock, this lock also excludes a process that
+// has inherited the same descriptor.
+func runExclusively(output *os.File, write func() error) error {
+	if err := setLock(output, unix.F_SETLKW, unix.F_WRLCK, writerLockOffset); err != nil {
 		return err
 	}
+	return errors.Join(write(), setLock(output, unix.F_SETLK, unix.F_UNLCK, writerLockOffset))
+}
+
+// writeToReader writes data to a pipe or socket once that is empty, and returns nil once the reader has read it.
+func writeToReader(ctx context.Context, stream *os.File, fileType fs.FileMode, data []byte) error {
+	waitForReader := waitForPipeReader
 	if fileType == fs.ModeSocket {
-		return waitForSocketReader(ctx, stream)
+		waitForReader = waitForSocketReader
 	}
-	return waitForPipeReader(ctx, stream)
+	// No wait holds the lock, so that a paused worker seldom stops the others.
+	ended, cancel := context.WithCancel(ctx)
+	cancel()
+	for isWritten := false; !isWritten; {
+		err := runExclusively(stream, func() error {
+			if err := waitForReader(ended, stream); err != nil {
+				return err
+			}
+			isWritten = true
+			return writeWholeLines(stream, fileType, data)
+		})
+		if err == nil || errors.Is(err, context.Canceled) {
+			err = waitForReader(ctx, stream)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// writeWholeLines keeps a worker that is killed during a write from garbling the line of the next one.
+func writeWholeLines(stream *os.File, fileType fs.FileMode, data []byte) error {
+	// This lock belongs to the open file, and so outlives a worker that has inherited that.
+	marker := unix.Flock_t{Type: unix.F_WRLCK, Start: partialLineLockOffset, Len: 1}
+	if err := unix.FcntlFlock(stream.Fd(), unix.F_GETLK, &marker); err != nil {
+		return os.NewSyscallError("fcntl", err)
+	}
+	if marker.Type != unix.F_UNLCK {
+		data = append([]byte("\n"), data...)
+	}
+	if fileType == fs.ModeNamedPipe && len(data) > os.Getpagesize() {
+		// A write that fits does not wait, and so is not cut short. Above pipe-max-size, the marker remains.
+		_, _ = unix.FcntlInt(stream.Fd(), unix.F_SETPIPE_SZ, len(data))
+	}
+	if err := setLock(stream, unix.F_OFD_SETLK, unix.F_WRLCK, partialLineLockOffset); err != nil {
+		return err
+	}
+	if _, err := stream.Write(data); err != nil {
+		return err
+	}
+	return setLock(stream, unix.F_OFD_SETLK, unix.F_UNLCK, partialLineLockOffset)
 }
 
 // waitForSocketReader is waitForPipeReader for a socket. Over TCP, it waits only until the reader's machine has the bytes.
@@ -60,22 +110,26 @@ func waitForSocketReader(ctx context.Context, socket *os.File) error {
 	}
 }
 
-// endPartialLine appends a line feed to a file of size bytes that lacks one. A crash or a full disk leaves part of a
-// line, which would otherwise become the start of the next one.
-func endPartialLine(file *os.File, size int64) error {
+// writeToFile writes data after a line feed if file lacks one. A crash or a full disk leaves part of a line, which would
+// otherwise become the start of the next one.
+func writeToFile(file *os.File, data []byte) error {
+	// Closing any descriptor of the file ends the lock, so this one outlasts it.
 	reader, err := os.Open(fmt.Sprint("/proc/self/fd/", file.Fd()))
-	if errors.Is(err, fs.ErrPermission) { // A supervisor has opened the file for this user.
-		return nil
-	}
-	if err != nil {
+	if err != nil && !errors.Is(err, fs.ErrPermission) { // A supervisor may have opened the file for this user.
 		return err
 	}
 	defer reader.Close()
-	var last [1]byte
-	if _, err = reader.ReadAt(last[:], size-1); err == nil && last[0] != '\n' {
-		_, err = file.WriteString("\n")
-	}
-	return err
+	return runExclusively(file, func() error {
+		last := []byte("\n")
+		if size, err := reader.Seek(0, io.SeekEnd); err == nil && size > 0 {
+			_, _ = reader.ReadAt(last, size-1) // It fails only if the file was truncated meanwhile.
+		}
+		if last[0] != '\n' {
+			data = append([]byte("\n"), data...)
+		}
+		_, err := file.Write(data)
+		return err
+	})
 }
 
 // waitForPipeReader returns nil once the reader has read every byte of pipe, and EPIPE if it closed pipe before that.
@@ -83,7 +137,11 @@ func waitForPipeReader(ctx context.Context, pipe *os.File) error {
 	descriptor := int(pipe.Fd())
 	for {
 		request := []unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLOUT}}
-		if _, err := unix.Poll(request, pipePollTimeoutMs); err != nil && !errors.Is(err, unix.EINTR) {
+		timeoutMs := pipePollTimeoutMs
+		if ctx.Err() != nil {
+			timeoutMs = 0
+		}
+		if _, err := unix.Poll(request, timeoutMs); err != nil && !errors.Is(err, unix.EINTR) {
 			return os.NewSyscallError("poll", err)
 		}
 		unreadBytes, err := unix.IoctlGetUint32(descriptor, unix.TIOCINQ)

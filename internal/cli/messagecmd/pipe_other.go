@@ -14,5 +14,8 @@ func writeToReader(_ context.Context, stream *os.File, _ fs.FileMode, data []byt
 	return err
 }
 
-// endPartialLine does nothing: only Linux can read a file by a descriptor that is open for writing.
-func endPartialLine(*os.File, int64) error { return nil }
+// writeToFile only writes: only Linux can read a file by a descriptor that is open for writing.
+func writeToFile(file *os.File, data []byte) error {
+	_, err := file.Write(data)
+	return err
+}

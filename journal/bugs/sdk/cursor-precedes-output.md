@@ -16,9 +16,22 @@
 | Several workers | A POSIX lock around each write. `flock` would not do, because the workers share one open file | |
 
 **What no rule can give.** The line that a reader has just read is committed although it may not be processed (K19): a pipe carries no acknowledgement, and waiting for the next read never ends for the last line.
-The manual names `--peek` with `--commit` for that. A worker that is killed inside a write above the pipe's capacity leaves a fragment before another worker's line; the reader then sees an invalid line.
+The manual names `--peek` with `--commit` for that.
 
 **Tests.** `TestCursorIsNeverAheadOfItsOutput` (7 of its 8 cases failed without the fix; the eighth is the pipe of a group), `TestWorkersOnOnePipeWriteWholeLines` (3 of 3 failed without the lock) and `TestConsumeCommitsOnlyAfterSync`.
 The first version of the second passed without the lock, because one worker's two leases counted as two workers. The testers' scripts pass in all four variants.
 
 **Cost.** One fsync per page into a file, and two `fcntl` calls per write to a pipe or socket.
+
+## What a tester of this fix found
+
+A model tester (answers) broke three claims, all with workers that share an output.
+
+| Case | Fix |
+|---|---|
+| A worker was killed inside a write, which a pipe of one page made likely from 3 KB on. The next one appended its line to the fragment, and committed it | A pipe grows to fit the write, so that it is not cut short. A lock of the open file marks a write in progress. It outlives the worker, and the next one ends the fragment |
+| Four workers had four unread lines in a pipe, and a reader that failed lost three | A worker writes only into an empty stream |
+| On a socket, one worker's blocked write consumed the error that the other relied on | The same |
+
+Holding the lock until the line is read, as the tester suggested, would let a paused worker stop the others. A file is now checked for a partial line before every write, since another worker can leave one on a full disk.
+`TestWorkerThatIsKilledDuringAWriteGarblesNoOtherLine` and `TestSharedOutputHoldsOneUnreadLine` failed without this. It costs about six more system calls per line.

@@ -12,9 +12,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -144,4 +146,51 @@ func TestConsumeCommitsOnlyAfterSync(t *testing.T) {
 		t.Fatalf("Consume returns %v, expected the handler's error", err)
 	}
 	expectGroupEntries(t, n, "--group billing", ids[2:])
+}
+
+func TestWorkerThatIsKilledDuringAWriteGarblesNoOtherLine(t *testing.T) {
+	t.Parallel()
+	n := testnet.Start(t, testnet.Options{Topology: fmt.Sprintf(serviceTopology, "")})
+	n.MustRun(strings.Fields("inbox --ledger alpha --group retains-all --create")...)
+	n.MustRun("send", "--wait", "--from", "beta", "--to", "alpha", "--payload-file", testnet.WriteFile(t, "payload", strings.Repeat("x", 250_000)))
+	for name, openStream := range map[string]func() (*os.File, *os.File, error){"pipe": os.Pipe, "socket": openSocketPair} {
+		reader, writer, err := openStream()
+		n.RequireNoError(err)
+		arguments := strings.Fields("--json inbox --ledger alpha --worker-timeout 1s --group " + name)
+		killed, input := startOnOutput(t, n, writer, arguments), bufio.NewReaderSize(reader, 16)
+		_, err = input.Peek(1)
+		n.RequireNoError(errors.Join(err, killed.Process.Kill()))
+		_ = killed.Wait() // It reports the signal.
+		next := startOnOutput(t, n, writer, arguments)
+		n.RequireNoError(writer.Close())
+		output, err := io.ReadAll(input)
+		n.RequireNoError(errors.Join(err, next.Wait(), reader.Close()))
+		if lines := strings.Split(strings.TrimSpace(string(output)), "\n"); !json.Valid([]byte(lines[len(lines)-1])) {
+			t.Errorf("the last of %d lines in the %s is invalid, expected the entry", len(lines), name)
+		}
+	}
+}
+
+func TestSharedOutputHoldsOneUnreadLine(t *testing.T) {
+	t.Parallel()
+	n := testnet.Start(t, testnet.Options{Topology: fmt.Sprintf(serviceTopology, "")})
+	n.MustRun(strings.Fields("inbox --ledger alpha --group retains-all --create")...)
+	fillInbox(t, n, 1)
+	reader, writer, err := os.Pipe()
+	n.RequireNoError(err)
+	_, err = writer.WriteString("the unread line of another worker\n")
+	n.RequireNoError(err)
+	worker := startOnOutput(t, n, writer, strings.Fields("inbox --ledger alpha --group shared"))
+	n.RequireNoError(writer.Close())
+	testnet.WaitUntil(t, "the worker has joined", func() bool {
+		groups := testnet.RunJSON[client.InboxGroup](n, "inbox", "--ledger", "alpha", "--groups")
+		return slices.ContainsFunc(groups, func(group client.InboxGroup) bool { return group.WorkerCount > 0 })
+	})
+	time.Sleep(time.Second) // A worker that does not wait writes within this time, unless the machine is slow.
+	buffer := make([]byte, 4096)
+	if count, err := reader.Read(buffer); err != nil || strings.Count(string(buffer[:count]), "\n") != 1 {
+		t.Errorf("one read gives %q, %v, expected one line", buffer[:count], err)
+	}
+	_, err = io.ReadAll(reader)
+	n.RequireNoError(errors.Join(err, worker.Wait(), reader.Close()))
 }

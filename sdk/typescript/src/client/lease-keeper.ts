@@ -41,13 +41,17 @@ export function recordRenewal({ shared, leaseTimeoutMs }: LeaseThreadData, start
 /** The lease of one worker, and a thread that renews it whenever the worker is late with that. */
 export class LeaseKeeper {
   readonly #data: LeaseThreadData;
-  readonly #thread: Worker;
+  readonly #thread: Worker | undefined;
 
   constructor(data: Omit<LeaseThreadData, "shared">) {
     this.#data = { ...data, shared: new BigInt64Array(new SharedArrayBuffer(24)) };
-    this.#thread = new Worker(new URL("lease-thread.js", import.meta.url), { workerData: this.#data, execArgv: [] });
-    // Without the thread, as in a bundle that lacks its file, the worker still renews its lease between entries.
-    this.#thread.on("error", () => undefined).unref();
+    // Without the thread, the worker still renews its lease between entries.
+    try {
+      this.#thread = new Worker(new URL("lease-thread.js", import.meta.url), { workerData: this.#data, execArgv: [] });
+      this.#thread.on("error", () => undefined).unref(); // A bundle may lack its file.
+    } catch {
+      // Node's permission model may forbid threads.
+    }
   }
 
   recordRenewal(lease: number, startedAt: ClockReading): void {
@@ -61,6 +65,6 @@ export class LeaseKeeper {
   }
 
   async close(): Promise<void> {
-    await this.#thread.terminate();
+    await this.#thread?.terminate();
   }
 }
