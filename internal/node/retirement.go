@@ -22,12 +22,11 @@ func (n *node) followRegistryAfterRetirement(ctx context.Context, id ir.LedgerID
 	var loggedRefusal string
 	for round := 0; timeutil.Sleep(ctx, retiredFetchInterval); round++ {
 		known := n.newest.Load()
-		sources := selectRevisionSources(known, id)
-		if known.GetPhase(id) != registry.PhaseRetired {
-			if len(sources) == 0 || !n.isLeaderWithoutRelayer(ctx, known.GetLedger(id), replica) {
-				continue
-			}
-			sources = sources[round%len(sources):][:1] // While the relayers are down, every ledger asks.
+		// Every revision reaches the sequencer first. That may be down or have moved, so each ledger gets a turn.
+		ledgers := known.Records().Ledgers
+		sources := slices.Compact([]ir.LedgerID{known.GetSequencer().ID, ledgers[round%len(ledgers)].ID})
+		if known.GetPhase(id) != registry.PhaseRetired && !n.isLeaderWithoutRelayer(ctx, known.GetLedger(id), replica) {
+			continue
 		}
 		for _, current := range n.fetchRegistries(ctx, known, sources) {
 			if current.GetPhase(id) == registry.PhaseRetired && n.runEvent(ctx, func() { n.observeRegistry(current) }) != nil {

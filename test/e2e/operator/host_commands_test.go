@@ -200,3 +200,19 @@ func TestRetiredLedgerServesReadsAfterAHostReplacement(t *testing.T) {
 		t.Errorf("the inbox of b is %q, expected %s", entries, id)
 	}
 }
+
+func TestRetiredLedgerLearnsARevocationFromAnyLedger(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Options{Topology: `
+ledgers: [{name: a, replicas: 4}, {name: b, replicas: 4}, {name: c, replicas: 4}, {name: d, replicas: 4}]
+links: [{between: [a, d], protocol: light_client}, {between: [b, c], protocol: light_client}]
+clients: [{name: shop}]`})
+	network.MustRun("registry", "move-sequencer", "c")
+	network.MustRun("ledger", "retire", "d")
+	network.MustRun("--client", "shop", "inbox", "--ledger", "d")
+	network.MustRun("down", "a", "b")
+	network.MustRun("client", "revoke", "shop")
+	testnet.WaitUntil(t, "the refusal of shop by d", func() bool {
+		return strings.Contains(network.Run("--client", "shop", "inbox", "--ledger", "d").Stderr, "is revoked")
+	})
+}
