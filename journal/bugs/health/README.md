@@ -52,3 +52,7 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [The remedy for stopped replicas worked on no host](up-remedy-fails-on-every-host.md) | `TestRemedyForStoppedReplicasWorksOnTheirHosts` |
 | [`TestBrowser` failed now and then](browser-test-fails-now-and-then.md) | `TestBrowser` |
 | [`health` advised revoking both relayers after two pauses of one](racing-relayers-named-as-a-replay.md) | `TestDiagnose` |
+| [The manual was false or contradicted itself](manual-contradicts-itself.md) | `TestAddedLedgerStartsOnceAndWithoutALateHost` |
+| [A message's page contradicted itself, or advised what cannot work](message-pages-contradict-themselves.md) | `TestBrowser` |
+| [The explorer's overhead omitted the destination's commit](overhead-omits-the-destinations-commit.md) | `TestOverheadIncludesTheDestinationsApplyLag` |
+| [Reports and remedies that named another cause](remedies-for-another-cause.md) | `TestLostPingsOfAProcessThatWaitsForACoreAdviseCPUFirst` |
