@@ -36,7 +36,6 @@ func TestSlewOfMostClocksIsReportedAsAStep(t *testing.T) {
 		g.setClocks(offset, g.replicas...)
 		g.world.RunFor(12 * step)
 	}
-	g.world.RunFor(time.Second) // Until their next sample, the clocks assume that the slew continues.
 	g.commitNext()
 	block := g.blocks[len(g.blocks)-1]
 	gain, reported := block.time.Std().Sub(block.admission.admittedAt), g.waitForLeader().GetStatus().ClockOffset.Std()

@@ -14,8 +14,10 @@ import (
 const (
 	// maxGainDivisor allows a gain of 0.1% on the raw clock.
 	maxGainDivisor = 1000
-	// sampleInterval bounds the reads of the raw clock, each of which is a system call.
+	// sampleInterval is long enough that the duration of a sample's own reads adds little to that gain.
 	sampleInterval = 100 * time.Millisecond
+	// checkInterval bounds the reads of the raw clock outside a slew, each of which is a system call.
+	checkInterval = time.Millisecond
 )
 
 // Clock is safe for concurrent use.
@@ -25,9 +27,11 @@ type Clock struct {
 	mutex sync.Mutex
 	// The last sample has the system's time sampledAt, a raw time from just before that, and this clock's time base.
 	sampledAt, rawBefore, base time.Duration
-	// excessRate is the fraction of the system's time that the last sample has discarded. It applies until the next.
-	excessRate float64
-	last       time.Duration
+	// checkedAfter is the system's time from that sample to the last read of the raw clock.
+	checkedAfter time.Duration
+	// isSlewing is set if that sample or a later check has discarded time. Each read then checks the raw clock.
+	isSlewing bool
+	last      time.Duration
 }
 
 // NewClock returns a Clock that starts at 0, and limits the rate of readSystem by that of readRaw.
@@ -57,8 +61,11 @@ func (c *Clock) Elapsed() time.Duration {
 	if sinceSample >= sampleInterval {
 		c.takeSample()
 		sinceSample = 0
+	} else if c.isSlewing || sinceSample-c.checkedAfter >= checkInterval {
+		c.checkedAfter, sinceSample = sinceSample, c.limitInterval(sinceSample)
+		c.isSlewing = c.isSlewing || sinceSample < c.checkedAfter
 	}
-	c.last = max(c.last, c.base+sinceSample-time.Duration(float64(sinceSample)*c.excessRate))
+	c.last = max(c.last, c.base+sinceSample)
 	return c.last
 }
 
@@ -66,9 +73,14 @@ func (c *Clock) Elapsed() time.Duration {
 func (c *Clock) takeSample() {
 	rawBefore := c.readRaw()
 	now := c.readSystem()
-	interval, maxRawInterval := now-c.sampledAt, c.readRaw()-c.rawBefore
-	excess := max(interval-maxRawInterval-maxRawInterval/maxGainDivisor, 0)
-	c.sampledAt, c.rawBefore = now, rawBefore
-	c.base += interval - excess
-	c.excessRate = float64(excess) / float64(interval)
+	interval := now - c.sampledAt
+	counted := c.limitInterval(interval)
+	c.sampledAt, c.rawBefore, c.checkedAfter = now, rawBefore, 0
+	c.base, c.isSlewing = c.base+counted, counted < interval
+}
+
+// limitInterval returns how much counts of interval, which is the system's time since the last sample.
+func (c *Clock) limitInterval(interval time.Duration) time.Duration {
+	maxRawInterval := c.readRaw() - c.rawBefore
+	return min(interval, maxRawInterval+maxRawInterval/maxGainDivisor)
 }

@@ -3,8 +3,6 @@ package monotonic
 import (
 	"testing"
 	"time"
-
-	"github.com/fallowmere/hopgate/internal/knownissue"
 )
 
 // machine has a raw clock, and a system clock with another rate.
@@ -69,12 +67,35 @@ func TestPreemptionDuringASampleLosesNoTime(t *testing.T) {
 	}
 }
 
-// The clock lags until its next sample, and then catches up.
-func TestKnownIssueEndOfASlewShortensADelay(t *testing.T) {
-	m := &machine{}
-	clock := m.newClock()
-	m.runFor(t, clock, 930*time.Millisecond, time.Millisecond, 83_333)
-	m.runFor(t, clock, 90*time.Millisecond, time.Millisecond, 0)
-	counted := m.runFor(t, clock, 400*time.Millisecond, time.Millisecond, 0)
-	knownissue.Expect(t, counted > 401*time.Millisecond, "400 ms that begin just after a slew count as "+counted.String())
+// A delay begins at each offset from the end of a slew, or ends at that offset from its start.
+func TestStartAndEndOfASlewShortenNoDelay(t *testing.T) {
+	const delay, step, slewPPM = 400 * time.Millisecond, 100 * time.Microsecond, 83_333
+	const limit = delay + delay/maxGainDivisor
+	for offset := time.Duration(0); offset < 2*sampleInterval; offset += 7 * time.Millisecond {
+		m := &machine{}
+		clock := m.newClock()
+		if counted := m.runFor(t, clock, delay-offset, step, 0) + m.runFor(t, clock, offset, step, slewPPM); counted > limit {
+			t.Errorf("%s that end %s after the start of a slew count as %s, expected at most %s", delay, offset, counted, limit)
+		}
+		m.runFor(t, clock, 930*time.Millisecond, step, slewPPM)
+		m.runFor(t, clock, offset, step, 0)
+		if counted := m.runFor(t, clock, delay, step, 0); counted > limit {
+			t.Errorf("%s that begin %s after the end of a slew count as %s, expected at most %s", delay, offset, counted, limit)
+		}
+	}
+}
+
+func TestRawClockIsReadOncePerCheckIntervalOutsideASlew(t *testing.T) {
+	m, readCount := &machine{}, 0
+	clock := NewClock(func() time.Duration { return m.system }, func() time.Duration {
+		readCount++
+		return m.raw
+	})
+	m.runFor(t, clock, time.Second, time.Millisecond, 83_333)
+	m.runFor(t, clock, time.Second, time.Millisecond, 0)
+	readCount = 0
+	m.runFor(t, clock, time.Second, 10*time.Microsecond, 0)
+	if limit := int(time.Second/checkInterval + 2*time.Second/sampleInterval); readCount > limit {
+		t.Errorf("the raw clock was read %d times in 1 s, expected at most %d", readCount, limit)
+	}
 }
