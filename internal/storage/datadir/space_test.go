@@ -86,20 +86,22 @@ func TestStreamThatWouldFillTheDiskIsRevoked(t *testing.T) {
 }
 
 func TestLogThatIsKeptForAFollowerLeavesFreeSpace(t *testing.T) {
-	t.Parallel()
-	const capacity = 1 << 20
-	memory := vfs.NewMem()
-	disk := openSmallDisk(t, newBoundedFS(memory, capacity))
-	defer disk.Close()
-	for index := uint64(1); index <= 2*capacity/diskfile.PageSize; index++ {
-		requireNoError(t, disk.Log().Append(storage.HardState{}, []storage.Entry{{Index: index, Data: makeEntryData(index)}}, true))
-		if log := raftlog.Open(disk, 4); log.AdvanceBase(index, 0, 0, 1<<30) {
-			requireNoError(t, log.Compact(log.GetBaseIndex()))
+	synctest.Test(t, func(t *testing.T) {
+		const capacity = 1 << 20
+		memory := vfs.NewMem()
+		disk := openSmallDisk(t, newBoundedFS(memory, capacity))
+		defer disk.Close()
+		for index := uint64(1); index <= 2*capacity/diskfile.PageSize; index++ {
+			requireNoError(t, disk.Log().Append(storage.HardState{}, []storage.Entry{{Index: index, Data: makeEntryData(index)}}, true))
+			if log := raftlog.Open(disk, 4); log.AdvanceBase(index, 0, 0, 1<<30) {
+				requireNoError(t, log.Compact(log.GetBaseIndex()))
+			}
+			synctest.Wait() // Other goroutines create and delete the segments.
 		}
-	}
-	if size := measureTree(memory, testDirectory); size < capacity/4 || size > 3*capacity/4 {
-		t.Fatalf("the directory has %d bytes, expected about half of %d", size, capacity)
-	}
+		if size := measureTree(memory, testDirectory); size < capacity/4 || size > 3*capacity/4 {
+			t.Fatalf("the directory has %d bytes, expected about half of %d", size, capacity)
+		}
+	})
 }
 
 func TestAppendAfterTheEndOfAStreamCompactsTheLog(t *testing.T) {
