@@ -146,7 +146,8 @@ func TestEditingAnyValueFailsAndNamesItsHop(t *testing.T) {
 					return
 				}
 				editCount++
-				refusal, hopIndex := verifyMessageText(n.Registry, encodeObject(n, document), test.Expected), 0
+				text := encodeObject(n, document)
+				refusal, hopIndex := verifyMessageText(n.Registry, text, test.AdaptExpectation(n.Registry, text)), 0
 				if refusal == nil || refusal.Code == ir.CodeInternal {
 					t.Errorf("%s: got %v", path, refusal)
 				} else if _, err := fmt.Sscanf(path, ".hops.%d", &hopIndex); err == nil && refusal.Hop != hopIndex+1 {

@@ -101,7 +101,7 @@ func TestEverySingleByteChangeFails(t *testing.T) {
 				}
 				for _, value := range values {
 					altered[index] = value
-					if _, err := verifyMessageBinary(genesis, altered, test.Expected); err == nil {
+					if _, err := verifyMessageBinary(genesis, altered, test.AdaptExpectation(genesis, altered)); err == nil {
 						t.Errorf("the proof verifies with byte %d changed from %#x to %#x", index, original, value)
 					}
 				}

@@ -82,7 +82,8 @@ func (s *simulation) sharesExemptChannel(m *messageRecord) bool {
 
 func (s *simulation) checkViolation(id ir.MessageID, violation audit.Violation) {
 	isReordered := violation.Rule == audit.RuleSavedOutOfOrder || violation.Rule == audit.RuleExecutedOutOfOrder
-	if m := s.truth.lastSaved[id]; s.audit.isExempt(id) ||
+	// A retirement loses no block, so the logs of the messages that it leaves unknown must pass.
+	if m := s.truth.lastSaved[id]; s.audit.isExempt(id) && s.retirementKind == "" ||
 		isReordered && s.sharesExemptChannel(m) ||
 		violation.Rule == audit.RuleSavedOutOfOrder && m.followsLostSave && !m.hasPredecessor ||
 		violation.Rule == audit.RuleClosedWithoutFailure && s.audit.hasExemptPredecessor(m) {

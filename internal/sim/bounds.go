@@ -6,6 +6,7 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/seqset"
+	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -57,4 +58,12 @@ func (s *simulation) isBeyondRetention(m *messageRecord) bool {
 		}
 	}
 	return laterCount >= cmp.Or(s.plan.bounds.RetainedDigests, seqset.RetainedDigests)
+}
+
+// hasPrunedHistory reports whether a replica of l lacks the first record of its history.
+func (l *ledgerState) hasPrunedHistory() bool {
+	return slices.ContainsFunc(l.replicas, func(name string) bool {
+		page := l.machines[name].LocateLog(inspect.LogHistory, 0, 0)
+		return page.First > page.GetOffset()+1
+	})
 }

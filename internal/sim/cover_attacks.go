@@ -100,6 +100,6 @@ func (s *simulation) checkCoveredProofs(l *ledgerState) {
 			err = errors.New("the history is complete and gives no journey proof")
 		}
 		s.count("proof/after_corrupted_hop")
-		s.checkProof(d.message, report, err)
+		s.checkProof(l, d.message, report, err)
 	}
 }

@@ -28,7 +28,7 @@ func (s *simulation) checkDecisionProofs(l *ledgerState) {
 			err = fmt.Errorf("the proof shows %s as %s, and the event log has %s",
 				s.Registry.FormatMessageID(report.ID), report.Outcome.Verdict, d.verdict)
 		}
-		s.checkProof(d.message, report, err)
+		s.checkProof(l, d.message, report, err)
 	}
 }
 
@@ -49,10 +49,10 @@ func (s *simulation) checkFinalOutcomes() {
 		report, err := s.verifyProof(destination, m, func(state inspect.Gateway) (*ir.Proof, *ir.Error) {
 			return m.buildDestinationProof(state, s.Protocols)
 		})
-		s.checkProof(m, report, err)
+		s.checkProof(destination, m, report, err)
 		if !m.savedIn.isLost {
 			report, err = s.verifyProof(source, m, m.buildSourceProof)
-			s.checkProof(m, report, err)
+			s.checkProof(source, m, report, err)
 		}
 	}
 }
@@ -77,15 +77,15 @@ func (m *messageRecord) buildSourceProof(state inspect.Gateway) (*ir.Proof, *ir.
 	return status.BuildProof(state.GetRegistry(), ir.Hash{})
 }
 
-// checkProof judges the result of verifyProof. After an incident, a forged watermark may have released the
+// checkProof judges the result of verifyProof on l. After an incident, a forged watermark may have released the
 // digest, or the operator may have resolved the message.
-func (s *simulation) checkProof(m *messageRecord, report *verifier.Report, err error) {
+func (s *simulation) checkProof(l *ledgerState, m *messageRecord, report *verifier.Report, err error) {
 	switch code := ir.GetCode(err); {
 	case err == nil:
 		s.checkOutcome("a proof", m, report.Outcome.Verdict)
 	case s.audit.isExempt(m.id) && (code == ir.CodePruned || code == ir.CodeOutcomeUnknown):
 		s.count("exempt/proof_" + string(code))
-	case code == ir.CodePruned && s.isBeyondRetention(m):
+	case code == ir.CodePruned && l.id == m.id.Destination && s.isBeyondRetention(m) && l.hasPrunedHistory():
 		s.count("proof/beyond_retention")
 	default:
 		s.fail(CheckProof, "%s: %v", s.formatMessage(m), err)

@@ -20,6 +20,7 @@ func (s *simulation) runRetirement() {
 		return
 	}
 	l, kind := s.ledgers[len(s.ledgers)-1], drawElement(s, "drained", "cancelled", "forced")
+	s.retirementKind = kind
 	s.count("run/retirement_" + kind)
 	s.scheduleDuringPhase(s.plan.requestInterval, s.sendMessages)
 	s.scheduleDuringPhase(s.plan.requestInterval, s.readStatus)
@@ -99,5 +100,5 @@ func (s *simulation) checkRefusedSends(l *ledgerState) {
 
 // isCancelledByRetirement reports whether the operator has cancelled the messages of one of the ends of id.
 func (s *simulation) isCancelledByRetirement(id ir.MessageID) bool {
-	return s.operator.registry.GetPhase(id.Source, id.Destination) >= registry.PhaseCancelling
+	return s.retirementKind == "cancelled" && s.operator.registry.GetPhase(id.Source, id.Destination) >= registry.PhaseCancelling
 }

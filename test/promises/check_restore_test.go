@@ -101,3 +101,13 @@ func TestRestoreExplainsOnlyWhatItsLedgerNames(t *testing.T) {
 		}
 	}
 }
+
+func TestRolledBackIsAFailedReadWithoutARestore(t *testing.T) {
+	for expectedCount, restores := range []map[string]Restore{{"a": {}}, nil} {
+		r := &recorder{record: &Record{Restores: restores}}
+		isRetried := r.isTransient(ir.Errorf(ir.CodeRolledBack, "ledger a awaits its restore"))
+		if r.checkRollbackError(); !isRetried || len(r.record.Errors) != expectedCount {
+			t.Errorf("with the restores %v, isRetried is %t and the errors are %q, expected %d", restores, isRetried, r.record.Errors, expectedCount)
+		}
+	}
+}

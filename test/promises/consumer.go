@@ -69,7 +69,7 @@ func (c *consumer) addEntry(read client.InboxEntry) error {
 // readAcrossRestores calls read with the cursor, and after a restore has renumbered the inbox with 0.
 func (c *consumer) readAcrossRestores(ctx context.Context, read func(cursor uint64) error) error {
 	for {
-		err := retryRead(ctx, func() error { return read(c.cursor) })
+		err := c.retryRead(ctx, func() error { return read(c.cursor) })
 		if ir.GetCode(err) != ir.CodePruned || !c.isRestoredSince(ctx, c.ledger, c.cursor) {
 			return err
 		}
@@ -113,7 +113,7 @@ func (c *consumer) rereadInbox(ctx context.Context) {
 		c.inbox.RereadAfter = 0
 	}
 	if err == nil {
-		err = retryRead(ctx, func() error {
+		err = c.retryRead(ctx, func() error {
 			c.inbox.Rereads = nil
 			return c.client.ReadInbox(ctx, c.ledger, c.inbox.RereadAfter, func(read client.InboxEntry) error {
 				c.inbox.Rereads = append(c.inbox.Rereads, c.convertEntry(read))

@@ -96,7 +96,7 @@ func (r *recorder) readFinalStatuses(ctx context.Context) {
 				continue
 			}
 			group.Go(func() error {
-				return retryRead(ctx, func() error {
+				return r.retryRead(ctx, func() error {
 					_, err := r.recordStatus(ctx, Reference{FlowIndex: flow.index, SendIndex: uint32(index)}, ir.MessageID{Stream: flow.stream, Sequence: send.Sequence})
 					return err
 				})

@@ -115,7 +115,7 @@ func (r *recorder) sendKeyedMessages(ctx context.Context, send sendFunction, mes
 // lookUpKey records what source stores for the key of message, which is saved.
 func (r *recorder) lookUpKey(ctx context.Context, source string, message keyedMessage) {
 	ids, err := r.chooseReader().FindMessagesByKey(ctx, source, "", message.IdempotencyKey)
-	if isTransient(err) || ctx.Err() != nil { // That is no answer, so it cannot be wrong.
+	if r.isTransient(err) || ctx.Err() != nil { // That is no answer, so it cannot be wrong.
 		return
 	}
 	lookup := KeyLookup{Reference: message.Reference, AnsweredAt: r.getElapsed()}

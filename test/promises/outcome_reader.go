@@ -53,7 +53,7 @@ func newPageVisitor(cursor *string, visit func(client.Outcome)) func(client.Outc
 }
 
 func (o *outcomeReader) listOutcomes(ctx context.Context, cursor *string, visit func(client.Outcome)) error {
-	return retryRead(ctx, func() error {
+	return o.retryRead(ctx, func() error {
 		return o.chooseReader().ListOutcomes(ctx, o.source, o.getFilter(), *cursor, newPageVisitor(cursor, visit))
 	})
 }
@@ -88,7 +88,7 @@ func (o *outcomeReader) followOutcomes(ctx context.Context) {
 		err := o.chooseReader().FollowOutcomes(subscriptionContext, o.source, o.getFilter(), o.cursor, newPageVisitor(&o.cursor, o.addOutcome))
 		hasFailed := subscriptionContext.Err() == nil
 		cancel()
-		if hasFailed && isTransient(err) {
+		if hasFailed && o.isTransient(err) {
 			sleepFor(ctx, retryInterval)
 		} else if hasFailed && !o.restartAfterRestore(err) {
 			o.addError("follow the outcomes of %s after %q: %v", o.source, o.cursor, err)

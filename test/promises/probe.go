@@ -22,16 +22,19 @@ const (
 	unsavedOffset = 1 << 40
 )
 
-// isTransient reports whether err says only that a ledger did not answer, or awaits its restore.
-func isTransient(err error) bool {
+// isTransient reports whether err says only that a ledger did not answer, or awaits its restore, which it records.
+func (r *recorder) isTransient(err error) bool {
 	code := ir.GetCode(err)
+	if code == ir.CodeRolledBack {
+		r.rollbackError.Store(&err)
+	}
 	return code == ir.CodeUnavailable || code == ir.CodeOverloaded || code == ir.CodeRateLimited || code == ir.CodeRolledBack
 }
 
 // retryRead repeats read while its error is transient and ctx lasts.
-func retryRead(ctx context.Context, read func() error) error {
+func (r *recorder) retryRead(ctx context.Context, read func() error) error {
 	for {
-		if err := read(); !isTransient(err) || !sleepFor(ctx, retryInterval) {
+		if err := read(); !r.isTransient(err) || !sleepFor(ctx, retryInterval) {
 			return err
 		}
 	}
@@ -148,7 +151,7 @@ func (r *recorder) appendStatus(ctx context.Context, reader *client.Client, answ
 
 func (r *recorder) recordProof(ctx context.Context, reference Reference, id ir.MessageID) {
 	var proof *ir.Proof
-	err := retryRead(ctx, func() (err error) {
+	err := r.retryRead(ctx, func() (err error) {
 		proof, err = r.chooseReader().GetProof(ctx, id)
 		return err
 	})

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fallowmere/hopgate/client"
@@ -52,6 +53,8 @@ type recorder struct {
 	readers []*client.Client
 	// initial is the registry at the start of the run.
 	genesis, initial *registry.Registry
+	// rollbackError is the last rolled_back that a read has got.
+	rollbackError atomic.Pointer[error]
 	// runID starts every payload.
 	runID string
 	flows []*flowState
@@ -218,6 +221,7 @@ func (r *recorder) recordRun(ctx context.Context) error {
 	defer stopStatuses()
 	r.recordRestores(statusContext)
 	r.readFinalStatuses(statusContext)
+	r.checkRollbackError()
 	return ctx.Err()
 }
 

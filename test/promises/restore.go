@@ -27,7 +27,7 @@ func containsSequence(ranges []SequenceRange, sequence uint64) bool {
 // isRestoredSince reports whether cursor is of an earlier incarnation of ledger.
 func (r *recorder) isRestoredSince(ctx context.Context, ledger string, cursor uint64) bool {
 	var overview *client.Overview
-	err := retryRead(ctx, func() (err error) {
+	err := r.retryRead(ctx, func() (err error) {
 		overview, err = r.client.GetOverview(ctx, ledger)
 		return err
 	})
@@ -42,7 +42,7 @@ func (r *recorder) recordRestores(ctx context.Context) {
 			continue
 		}
 		var overview *client.Overview
-		err := retryRead(ctx, func() (err error) {
+		err := r.retryRead(ctx, func() (err error) {
 			overview, err = r.client.GetOverview(ctx, ledger.Name)
 			return err
 		})
@@ -66,6 +66,13 @@ func (r *recorder) recordRestores(ctx context.Context) {
 				}
 			}
 		}
+	}
+}
+
+// checkRollbackError makes rolled_back a failed read unless a ledger was restored during the run.
+func (r *recorder) checkRollbackError() {
+	if err := r.rollbackError.Load(); err != nil && len(r.record.Restores) == 0 {
+		r.addError("no ledger was restored, and a read got: %v", *err)
 	}
 }
 

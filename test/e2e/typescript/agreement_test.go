@@ -3,6 +3,7 @@ package typescript_test
 import (
 	"bytes"
 	"encoding/base64"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -54,8 +55,8 @@ func (g *generator) buildRevision() []byte {
 	return signed
 }
 
-func (g *generator) generateProof() []byte {
-	valid, other := *drawElement(g.mutator, g.valid).Proof, *drawElement(g.mutator, slices.Concat(g.valid, g.invalid)).Proof
+func (g *generator) generateProof(valid ir.Proof) []byte {
+	other := *drawElement(g.mutator, slices.Concat(g.valid, g.invalid)).Proof
 	text, err := proofjson.Encode(g.network.Registry, &valid)
 	g.network.Check(err)
 	switch choice := g.IntN(100); {
@@ -85,11 +86,11 @@ func (g *generator) generateProof() []byte {
 }
 
 // describeResult returns the Go verifier's result in the format of sdk/typescript/test/verify-lines.ts.
-func describeResult(genesis *registry.Registry, encoded []byte) (result string, err error) {
+func describeResult(genesis *registry.Registry, encoded []byte, expected verifier.Expectation) (result string, err error) {
 	proof, err := proofjson.Parse(genesis, encoded)
 	if err == nil {
 		var report *verifier.Report
-		if report, err = verifier.VerifyProof(genesis, standard.NewSet(), proof); err == nil {
+		if report, err = verifier.VerifyMessageProof(genesis, standard.NewSet(), proof, expected); err == nil {
 			return fmt.Sprintf("valid %s %s %d", report.Kind, report.Outcome.Verdict, len(report.Warnings)), nil
 		}
 	}
@@ -105,14 +106,14 @@ func isAgreement(encoded []byte, expected, actual string) bool {
 
 func checkShard(t *testing.T, shard uint64) {
 	invalid := slices.DeleteFunc(forgetest.ListInvalidCases(t), func(c forgetest.Case) bool { return c.Proof == nil })
-	// Both verifiers run without an expectation here, so a case that needs one is among the invalid ones.
-	valid := slices.DeleteFunc(forgetest.ListValidCases(t), func(c forgetest.Case) bool { return c.Expected != verifier.Expectation{} })
-	g := generator{mutator{rand.New(rand.NewPCG(*seed, shard))}, forgetest.New(t), valid, invalid}
+	g := generator{mutator{rand.New(rand.NewPCG(*seed, shard))}, forgetest.New(t), forgetest.ListValidCases(t), invalid}
 	var input bytes.Buffer
-	proofs := make([][]byte, proofCount/shardCount)
+	proofs, expectations := make([][]byte, proofCount/shardCount), make([]verifier.Expectation, proofCount/shardCount)
 	for index := range proofs {
-		proofs[index] = g.generateProof()
-		fmt.Fprintln(&input, base64.StdEncoding.EncodeToString(proofs[index]))
+		original := drawElement(g.mutator, g.valid)
+		proofs[index], expectations[index] = g.generateProof(*original.Proof), original.Expected
+		fmt.Fprint(&input, base64.StdEncoding.EncodeToString(proofs[index]), "\t")
+		g.network.Check(json.NewEncoder(&input).Encode(original.Expected))
 	}
 	lines := slices.Collect(strings.Lines(string(runScript(t, "verify-lines.js", &input))))
 	if len(lines) != len(proofs) {
@@ -120,7 +121,7 @@ func checkShard(t *testing.T, shard uint64) {
 	}
 	counts := map[string]int{}
 	for index, encoded := range proofs {
-		expected, err := describeResult(g.network.Registry, encoded)
+		expected, err := describeResult(g.network.Registry, encoded, expectations[index])
 		if actual, _, _ := strings.Cut(lines[index], "\t"); !isAgreement(encoded, expected, actual) {
 			t.Errorf("proof %d: Go: %s (%v); TypeScript: %s", index, expected, err, lines[index])
 		}

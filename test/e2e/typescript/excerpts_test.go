@@ -14,6 +14,7 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/proofjson"
 	"github.com/fallowmere/hopgate/registry"
+	"github.com/fallowmere/hopgate/verifier"
 )
 
 // selection is a proof whose prover chose freely among validly signed excerpts. An edit of an
@@ -121,9 +122,9 @@ func TestNoSelectionOfExcerptsMakesAProofValid(t *testing.T) {
 	counts := map[string]int{}
 	for stream := range uint64(60) {
 		for index, selected := range drawSelections(t, stream) {
-			result, err := describeResult(selected.known, selected.encoded)
+			result, err := describeResult(selected.known, selected.encoded, verifier.Expectation{})
 			if err == nil {
-				if _, err := describeResult(selected.known.Genesis(), selected.whole); err != nil {
+				if _, err := describeResult(selected.known.Genesis(), selected.whole, verifier.Expectation{}); err != nil {
 					t.Errorf("proof %d of history %d is valid, and its whole revisions give %v", index, stream, err)
 				}
 				if selected.usesReplacedOperators {

@@ -57,7 +57,7 @@ func (g *generator) signWithSmallOrderPoint(proof ir.Proof) []byte {
 	proof.Certificate.Signatures = slices.Clone(proof.Certificate.Signatures)
 	proof.Certificate.Signatures[0] = ir.Signature(slices.Concat(point, reverseBytes(scalar.FillBytes(make([]byte, 32)))))
 	encoded := proof.Encode()
-	if actual, _ := describeResult(g.network.Registry, encoded); !strings.HasPrefix(actual, expected) {
+	if actual, _ := describeResult(g.network.Registry, encoded, verifier.Expectation{}); !strings.HasPrefix(actual, expected) {
 		g.network.Check(fmt.Errorf("signature with R = %x gives %s, expected %s", point, actual, expected))
 	}
 	return encoded
