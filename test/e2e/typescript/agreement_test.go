@@ -55,13 +55,13 @@ func (g *generator) buildRevision() []byte {
 	return signed
 }
 
-func (g *generator) generateProof(valid ir.Proof) []byte {
-	other := *drawElement(g.mutator, slices.Concat(g.valid, g.invalid)).Proof
+func (g *generator) generateProof(original forgetest.Case) []byte {
+	valid, other := *original.Proof, *drawElement(g.mutator, slices.Concat(g.valid, g.invalid)).Proof
 	text, err := proofjson.Encode(g.network.Registry, &valid)
 	g.network.Check(err)
 	switch choice := g.IntN(100); {
 	case choice < 1:
-		return g.signWithSmallOrderPoint(valid)
+		return g.signWithSmallOrderPoint(valid, original.Expected)
 	case choice < 3:
 		return drawElement(g.mutator, [][]byte{valid.Encode(), text, append([]byte("\ufeff\r\n"), text...)})
 	case choice < 8:
@@ -111,7 +111,7 @@ func checkShard(t *testing.T, shard uint64) {
 	proofs, expectations := make([][]byte, proofCount/shardCount), make([]verifier.Expectation, proofCount/shardCount)
 	for index := range proofs {
 		original := drawElement(g.mutator, g.valid)
-		proofs[index], expectations[index] = g.generateProof(*original.Proof), original.Expected
+		proofs[index], expectations[index] = g.generateProof(original), original.Expected
 		fmt.Fprint(&input, base64.StdEncoding.EncodeToString(proofs[index]), "\t")
 		g.network.Check(json.NewEncoder(&input).Encode(original.Expected))
 	}

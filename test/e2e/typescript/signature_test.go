@@ -30,7 +30,7 @@ func reverseBytes(input []byte) []byte {
 
 // signWithSmallOrderPoint replaces the certificate's signature of member 0 with one on which
 // Ed25519 libraries differ. It is valid under ZIP-215 unless the group order is added to S.
-func (g *generator) signWithSmallOrderPoint(proof ir.Proof) []byte {
+func (g *generator) signWithSmallOrderPoint(proof ir.Proof, expectation verifier.Expectation) []byte {
 	var ledger ir.LedgerID
 	if proof.Status != nil {
 		ledger = proof.Status.GetSigner()
@@ -57,7 +57,7 @@ func (g *generator) signWithSmallOrderPoint(proof ir.Proof) []byte {
 	proof.Certificate.Signatures = slices.Clone(proof.Certificate.Signatures)
 	proof.Certificate.Signatures[0] = ir.Signature(slices.Concat(point, reverseBytes(scalar.FillBytes(make([]byte, 32)))))
 	encoded := proof.Encode()
-	if actual, _ := describeResult(g.network.Registry, encoded, verifier.Expectation{}); !strings.HasPrefix(actual, expected) {
+	if actual, _ := describeResult(g.network.Registry, encoded, expectation); !strings.HasPrefix(actual, expected) {
 		g.network.Check(fmt.Errorf("signature with R = %x gives %s, expected %s", point, actual, expected))
 	}
 	return encoded
