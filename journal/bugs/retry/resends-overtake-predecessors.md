@@ -26,3 +26,6 @@ if it would overtake it. Delaying it instead would add the difference of the flo
 `TestResendFollowsADroppedMessageBeforeAStoredPredecessor`, `TestLostMessageIsResentOverADegradedPathIfTheDetourIsTooSlow`.
 
 **Cost.** A resend loads the stored predecessors that it passes.
+
+A model tester (order) showed that the case of two pinned paths ends in expiries: with `early_bytes` of 200,000, about 400 of 4,000 messages executed in 60 s, as on 54749450. Delaying a resend by the difference of the floors is untried.
+`TestKnownIssueAlternatingPinnedPathsExpireAtAFullQuota` shows it.
