@@ -7,6 +7,7 @@ import (
 
 	"github.com/fallowmere/hopgate/event"
 	"github.com/fallowmere/hopgate/internal/audit"
+	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -113,4 +114,28 @@ func TestRestoreExplainsOnlyTheEffectsOfItsLostBlocks(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The audit has read a Settled event of a block that the restore then loses, as `bench` does.
+func TestKnownIssueAuditAcrossARestoreReportsSettledTwice(t *testing.T) {
+	s := newScenario(buildRegistry(t), 1)
+	auditor := audit.New(audit.Config{Registry: s.registry})
+	s.feed(auditor, 0)
+	auditor.RecordRestore(alpha, 1, restoreTime)
+	for offset, e := range []event.Event{
+		s.findEntry(event.Saved, alpha, 1).Event,
+		{Kind: event.Advanced, ID: ir.MessageID{Stream: testStream, Sequence: ir.IncarnationSpan + 1}},
+		s.findEntry(event.Settled, alpha, 1).Event,
+	} {
+		block := &event.Block{Index: ir.IncarnationSpan + uint64(offset+1), Time: restoreTime, Events: []event.Event{e}}
+		switch e.Kind {
+		case event.Saved:
+			block.Time = s.findEntry(event.Saved, alpha, 1).time
+		case event.Settled:
+			block.Height = block.Index
+		}
+		auditor.RecordBlock(alpha, block)
+	}
+	knownissue.Expect(t, auditor.Finish(audit.ExpectSettled).ViolationsByRule[audit.RuleSettledTwice.Name] == 1,
+		"the audit reports settled_twice for a callback whose first run the restore has undone")
 }

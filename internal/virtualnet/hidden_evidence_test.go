@@ -198,3 +198,20 @@ func TestDeliveryWithACertificateNeedsRulesV5(t *testing.T) {
 	delivery.Certificate = nil
 	n.requireCode("", beta, delivery)
 }
+
+func TestKnownIssueLostOptimisticBatchAfterASkipDoesNotStopTheLedger(t *testing.T) {
+	t.Parallel()
+	n, disks := startWithoutCheckpoints(t, "optimistic")
+	delayed := n.withholdBatch()
+	n.powerOff(n.listReplicas(beta))
+	n.restartFrom(disks)
+	n.waitUntil("alpha waits", n.isAlphaWaiting)
+	n.skipWitness(alpha, beta)
+	n.startAll(n.listReplicas(beta))
+	n.waitForLeader(beta)
+	n.requireCode("", beta, delayed)
+	n.startAll(n.listRelayers())
+	n.submitTransaction(alpha, n.signSend(alpha, "other"))
+	knownissue.Expect(t, !n.World.RunUntil(n.isAlphaStopped, 2*time.Minute),
+		"a ledger serves although its skipped witness has accepted an optimistic batch of a lost block")
+}

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/internal/deploy"
+	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/testnet"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -120,4 +122,14 @@ func TestLedgerWithAnOpenLoanIsNotRetired(t *testing.T) {
 	}
 	network.MustRun("ledger", "retire", "b")
 	requireFailure(t, call("b", `{"method":"mint","account":"admin","amount":1}`), "ledger b is retired")
+}
+
+func TestKnownIssueDrainOmitsRunningRetiredReplicas(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Options{Topology: pairTopology})
+	network.MustRun("ledger", "retire", "b")
+	selection := deploy.Selection{Host: network.LoadRegistry().GetProcess("b-r1").Host, Names: []string{"a-r1", "b-r1"}}
+	drainer, err := deploy.NewDrainer(t.Context(), network.Directory, selection)
+	network.RequireNoError(err)
+	knownissue.Expect(t, drainer.CountProcesses() == 1, "a drain ignores the running replica of a retired ledger")
 }

@@ -1,0 +1,85 @@
+package virtualnet_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fallowmere/hopgate/internal/knownissue"
+	"github.com/fallowmere/hopgate/internal/storage/storagetest"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// startCopiesBehindSurvivor returns when every replica of alpha awaits a restore on a copy that lacks the message last.
+// survivor is the disk of the last replica, with that message.
+func startCopiesBehindSurvivor(t *testing.T) (n *pair, last ir.MessageID, survivor backup) {
+	t.Helper()
+	n = startPair(t, "committee")
+	n.exchangeMessages()
+	n.powerOff(n.listRelayers())
+	replicas := n.listReplicas(alpha)
+	copies := toFileCopies(n.copyDisks(replicas...))
+	last = n.saveMessage(alpha, "last")
+	n.World.RunFor(time.Second)
+	survivor = n.copyDisks(replicas[3])
+	n.restartFrom(copies)
+	n.requireAwaitedRestore(alpha, time.Minute)
+	return n, last, survivor
+}
+
+// isLostInRestore restarts the replicas named by restarted, one of them on survivor, and restores alpha.
+func (n *pair) isLostInRestore(id ir.MessageID, survivor backup, restarted []string) bool {
+	n.t.Helper()
+	n.closeReplicas(restarted)
+	for name, disk := range survivor {
+		n.Disks[name] = disk
+	}
+	n.startAll(restarted)
+	n.requireAwaitedRestore(alpha, time.Minute)
+	n.signRestore(beta)
+	n.startAll(n.listRelayers())
+	n.waitUntil("alpha is restored", func() bool {
+		return n.GetGateway(alpha) != nil && n.getOverview(alpha).Restore.Incarnation == 1
+	})
+	return n.getOverview(alpha).Restore.UnknownRanges[0].First <= id.Sequence
+}
+
+func TestKnownIssueRunningCopyHidesASurvivor(t *testing.T) {
+	t.Parallel()
+	n, last, survivor := startCopiesBehindSurvivor(t)
+	knownissue.Expect(t, n.isLostInRestore(last, survivor, n.listReplicas(alpha)[1:]),
+		"a restore loses a message of the surviving disk, because one copy has kept running")
+}
+
+func TestKnownIssueSnapshotOfAWaitingLeaderHidesASurvivor(t *testing.T) {
+	t.Parallel()
+	n, last, survivor := startCopiesBehindSurvivor(t)
+	replicas := n.listReplicas(alpha)
+	n.compactsLog = true
+	for range 8 { // Each election appends entries.
+		n.startAll(replicas)
+		n.requireAwaitedRestore(alpha, 20*time.Second)
+	}
+	n.World.PowerOff(replicas[0])
+	n.Disks[replicas[0]] = storagetest.NewMemoryDisk(false)
+	n.Start(replicas[0])
+	n.requireAwaitedRestore(alpha, time.Minute)
+	knownissue.Expect(t, n.isLostInRestore(last, survivor, replicas),
+		"a restore loses a message of the surviving disk, because one replica has a snapshot of the waiting leader")
+}
+
+func TestKnownIssueForcedVolumeSnapshotsDoNotWaitForASurvivor(t *testing.T) {
+	t.Parallel()
+	n := startPair(t, "committee")
+	n.exchangeMessages()
+	n.powerOff(n.listRelayers())
+	replicas := n.listReplicas(alpha)
+	snapshots := n.copyDisks(replicas[:3]...)
+	lost := n.saveMessage(alpha, "lost")
+	n.World.RunFor(time.Second)
+	n.powerOff(replicas)
+	n.isForced = true
+	n.restartFrom(snapshots)
+	isServing := n.World.RunUntil(func() bool { return n.GetLeader(alpha) != "" }, time.Minute)
+	knownissue.Expect(t, isServing && n.saveMessage(alpha, "other") == lost,
+		"a forced recovery from volume snapshots reuses the ID of a message that a stopped replica has")
+}
