@@ -24,7 +24,7 @@ binary lacks, so the API also applies the newest registry's roles, and refuses w
 **Cost.** While all of its relayers are down, a leader makes one request every 2 s.
 
 **Left.** A ledger that is cut off cannot know, and saves sends until it has asked: 2 s after its return, or 14 s if a relayer's subscription has yet to expire. Those get `outcome_unknown`,
-`messages --unknown` lists them, and `resolve` settles them. By reading, a retired ledger that alone has a revision which a move of the sequencer omits follows no later one.
+`messages --unknown` lists them, and `resolve` settles them (`TestKnownIssueLedgerSavesSendsUntilItLearnsOfItsRetirement`). By reading, a retired ledger that alone has a revision which a move of the sequencer omits follows no later one.
 
 **A tester of this fix** (a model; answers) found that the ledger asked only the first two ledgers and its neighbours, so a revocation never reached it while those were down. It now asks the sequencer and, in turn, every other ledger.
 `TestRetiredLedgerLearnsARevocationFromAnyLedger` failed without that. With the sequencer down as well, a revision can take 2 s per ledger of the network.

@@ -15,3 +15,4 @@ Refusing calls at admission would cover rules version 4, but refuses whole trans
 **Cost.** The command needs a client that may query.
 
 **Left.** A ledger that was retired under rules version 4 keeps them. A release that `--cancel-pending` cancels, or a loan with a ledger that does not answer, leaves its collateral locked.
+`TestKnownIssueLedgerRetiredUnderRulesVersion4TakesCalls` and `TestKnownIssueCancelledReleaseLeavesItsCollateralLocked` show the first two.

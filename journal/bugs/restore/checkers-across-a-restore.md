@@ -40,5 +40,6 @@ In a repetition of the last run, the earlier `test/promises` reported 3,064 `out
 
 **Tests.** `TestRestoreExplainsOnlyTheEffectsOfItsLostBlocks` has forged chains before the backup, after the restore and on other hops of a resent message. `TestRestoreExplainsOnlyWhatItsLedgerNames` mutates the records of a restored source and destination.
 
-**Not covered.** `bench` follows the logs while a restore happens, and so has read the lost blocks. It reports a gap, and can still report `settled_twice` for a restored source.
+**Not covered.** `bench` follows the logs while a restore happens, and so has read the lost blocks. It reports a gap, and can still report `settled_twice` for a restored source
+(`TestKnownIssueAuditAcrossARestoreReportsSettledTwice`).
 A restore below rules version 3 does not renumber the log, and is not recognized.

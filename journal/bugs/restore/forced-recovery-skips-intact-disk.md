@@ -13,7 +13,8 @@ members, however long they take to start or to open their disks. `--lost-replica
 on the guess that its operator had accepted the loss. The manual promises the opposite. A forced replica that knows of a restore now waits for every member that is not named, also on snapshots that look like originals.
 `up` names a restored ledger's replicas that ran from its directory and have no data there, so the procedure on one machine needs no flag.
 
-**Not fixed.** Undeclared snapshots without a restore equal the originals of a group whose member is gone, for which the flag exists. Only a witness finds that rollback.
+**Not fixed.** Undeclared snapshots without a restore equal the originals of a group whose member is gone, for which the flag exists. Only a witness finds that rollback
+(`TestKnownIssueForcedVolumeSnapshotsDoNotWaitForASurvivor`).
 
 **Tests.** `TestForcedRecoveryWaitsForDiskThatMayHaveOnlyCopy`, `TestForcedRecoveryDoesNotWaitForLostReplicas`, `TestForcedRestoreWaitsForAnIntactSurvivor`, `TestForcedRestoreWaitsOnlyForAReplicaWithData`.
 

@@ -21,3 +21,4 @@ A start continues an unpadded log in a new segment, and rewrites the last record
 54749450 opened those logs with all 12,988 messages.
 
 **Left.** A file system without direct reads still gets the rewrite at a start. A first page of a new segment that is torn into garbage, and not into zeros or old sectors, counts as corruption.
+A data file still rewrites its last page (`TestKnownIssueTornPageDamagesCommittedQueueRecords`).

@@ -31,3 +31,5 @@ A verifier of an earlier release refuses a `BoundSourceStatus` as `malformed`.
 
 **Left.** A source's proof without a digest is still accepted by ID, also for `id_conflict`. It is of the message that the source saved under the ID, and a source that
 was rolled back may have saved an earlier one. `--digest` refuses that proof.
+So `verify --id` can show `id_conflict` for an ID under which a message has executed, which M4 refuses for a proof with a digest (`TestKnownIssueConflictProofWithoutADigestIsAcceptedByID`).
+The validators endorse that statement under rules version 5 too.
