@@ -16,7 +16,7 @@ end before that position, sets its data aside. Its empty disk counts as a copy w
 
 **Not covered.** A copy that keeps running does not poll. One that got its state as a snapshot of the waiting leader compares only indices, and misses a survivor that is ahead by fewer entries than the copies wrote while they waited.
 In both cases the survivor's data is set aside, and the restore prints the height from which it continues.
-`TestKnownIssueRunningCopyHidesASurvivor` and `TestKnownIssueSnapshotOfAWaitingLeaderHidesASurvivor` show them.
+`TestKnownIssueRunningCopyHidesASurvivor` and `TestKnownIssueSnapshotOfAWaitingLeaderHidesASurvivor` show them. The state's term spans could replace the indices, but they have heights, which the poll's answer lacks. That was not built.
 
 **Tests.** `TestCopiesThatHaveRunDoNotHideASurvivor` failed for all three remedies without the fix. `TestRestoreContinuesFromASurvivorThatReturnsAfterCopiesHaveRun` has real processes.
 

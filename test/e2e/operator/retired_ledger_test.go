@@ -133,3 +133,14 @@ func TestKnownIssueDrainOmitsRunningRetiredReplicas(t *testing.T) {
 	network.RequireNoError(err)
 	knownissue.Expect(t, drainer.CountProcesses() == 1, "a drain ignores the running replica of a retired ledger")
 }
+
+func TestProcessListHasRetiredReplicasOnlyWhileTheyRun(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Options{Topology: pairTopology})
+	network.MustRun("ledger", "retire", "b")
+	requireOutput(t, network.Run("ps"), "b-r1", "")
+	network.MustRun("down", "b")
+	if output := network.MustRun("ps"); strings.Contains(output, "b-r1") {
+		t.Errorf("ps printed %q, expected it to omit the stopped b-r1", output)
+	}
+}
