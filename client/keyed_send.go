@@ -62,11 +62,16 @@ func (p *Producer) enqueueKeyedSend(ctx context.Context, send *ir.Send, message 
 // isStoredRefusal reports whether refusal, the result of a send with an ir.SendKey or nil, is certain to be that key's
 // stored result. Any other says nothing about an earlier or a later write with the key.
 func isStoredRefusal(refusal *ir.Error) bool {
-	if refusal != nil && refusal.Code == ir.CodeRateLimited {
+	if refusal != nil && (refusal.Code == ir.CodeRateLimited || refusal.Code == ir.CodeBacklogFull) {
 		return strings.HasPrefix(refusal.Detail, ir.StoredPrefix)
 	}
 	return refusal != nil && !strings.HasPrefix(refusal.Detail, ir.NotRunPrefix) &&
-		!slices.Contains([]ir.Code{ir.CodeRolledBack, ir.CodeTransactionExpired, ir.CodeBacklogFull}, refusal.Code)
+		!slices.Contains([]ir.Code{ir.CodeRolledBack, ir.CodeTransactionExpired}, refusal.Code)
+}
+
+// hasRateLimit reports whether ledger has a rate limit. The key's own transaction would store that limit's refusal.
+func (c *Client) hasRateLimit(ledger ir.LedgerID) bool {
+	return c.Registry().GetLedger(ledger).RateLimit > 0
 }
 
 // tryBatchedSend sends value through the shared producer, if it is a send. Unless isFinal is set, it had no
@@ -85,6 +90,9 @@ func (c *Client) tryBatchedSend(
 	keyed.Key = origin.buildSendKey(write)
 	result, err = c.getSharedProducer(write.ledger, &keyed).awaitResult(ctx, &keyed)
 	if result.Err != nil {
+		if result.Err.Code == ir.CodeRateLimited && !isStoredRefusal(result.Err) && c.hasRateLimit(write.ledger) {
+			return ir.OperationResult{}, true, err // It is no result of the key, which stays unused.
+		}
 		return result, isStoredRefusal(result.Err), err
 	}
 	// The refusal of the whole transaction may concern only its producer, as after a restore.

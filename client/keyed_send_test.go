@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/proto/hopgate/v1/hopgatev1connect"
 )
 
 func startKeyedSend(t *testing.T, producer *client.Producer, payload string) <-chan error {
@@ -121,5 +123,31 @@ func TestBatchedKeyedSendUsesItsOwnTransactionAfterAnUnstoredRefusal(t *testing.
 			mustSucceed(t, err)
 			expectPayloads(t, ledger, "m1")
 		}
+	})
+}
+
+func TestRateLimitOfTheSourceLeavesTheKeyOfASingleSendUnused(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		var isLimited atomic.Bool
+		isLimited.Store(true)
+		ledger := newFakeLedger(func(*ir.ClientTransaction) fault {
+			if isLimited.Load() {
+				return fault{operationRefusal: ir.CodeRateLimited}
+			}
+			return fault{}
+		})
+		description := &topology.Topology{
+			Ledgers: []topology.Ledger{{Name: "A", Replicas: 4, RateLimit: 2}, {Name: "B", Replicas: 4}},
+			Links:   []topology.Link{{Between: []string{"A", "B"}, Protocol: "light_client"}},
+		}
+		sdk := startFakeNetwork(t, description, client.Options{FailoverTimeout: time.Minute},
+			func(string) hopgatev1connect.LedgerServiceHandler { return ledger })
+		ledger.rulesVersion.Store(4)
+		_, err := sdk.Send(t.Context(), "A", newOrderedMessage("m1", "key 1"))
+		expectEarlierWrite(t, err, ir.CodeRateLimited, true)
+		isLimited.Store(false)
+		_, err = sdk.Send(t.Context(), "A", newOrderedMessage("m1", "key 1"))
+		mustSucceed(t, err)
+		expectPayloads(t, ledger, "m1")
 	})
 }

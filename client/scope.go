@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/fallowmere/hopgate/ir"
@@ -103,9 +102,7 @@ func (p *Producer) dateTransaction(transaction *ir.ClientTransaction, now time.T
 		signedAt = min(signedAt, localTime)
 	}
 	// Below rules version 4, a restored ledger checks the date of every transaction with Acknowledged 0.
-	// A key's date must not be ahead, or its transaction could replace the refusal of a repeat that was signed later.
-	hasKey := slices.ContainsFunc(transaction.Operations, func(value ir.Operation) bool { return ir.GetSendKey(value) != nil })
-	if p.window.getAcknowledged() > 0 && !hasKey && localTime.Sub(signedAt) <= maxSigningLead {
+	if p.window.getAcknowledged() > 0 && localTime.Sub(signedAt) <= maxSigningLead {
 		signedAt = max(signedAt, localTime)
 	}
 	transaction.ValidUntil = signedAt.Add(ir.DefaultValidity)

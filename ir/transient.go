@@ -8,7 +8,8 @@ const NotRunPrefix = "not run: "
 // LinkSharePrefix starts the detail of a send that was refused for its client's share of a rate-limited link.
 const LinkSharePrefix = "link share: "
 
-// StoredPrefix starts the detail of a rate limit's refusal that is the stored result of a SendKey, and so final.
+// StoredPrefix starts the detail of a CodeRateLimited that is the stored result of a SendKey, and so final. From rules
+// version 5 on, it also starts that of such a CodeBacklogFull.
 const StoredPrefix = "stored for its key: "
 
 // IsLinkShareRefusal reports whether e, which may be nil, is a refusal with LinkSharePrefix.

@@ -60,8 +60,3 @@ func SetWorkLimits(t *testing.T, clientLimit, timerLimit int) {
 	block.WorkLimits[block.WorkClients], block.WorkLimits[block.WorkTimers] = clientLimit, timerLimit
 	t.Cleanup(func() { block.WorkLimits = previous })
 }
-
-// SumProducerShares returns the sum of what the producers and their stored responses count.
-func (g *Gateway) SumProducerShares() uint64 {
-	return g.state.ProducerCount + g.state.Shares.Producers.Total + g.state.Shares.Responses.Total
-}

@@ -2,10 +2,12 @@ package gateway_test
 
 import (
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/fallowmere/hopgate/apps/inbox"
 	"github.com/fallowmere/hopgate/internal/gateway"
+	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -51,33 +53,6 @@ func forKeyWriterPairs(t *testing.T, test func(f *fixture, signFirst, signRepeat
 	}
 }
 
-func TestOnlyALaterWriteReplacesTheTransientRefusalOfAKey(t *testing.T) {
-	forKeyWriterPairs(t, func(f *fixture, signFirst, signRepeat keyWriter) {
-		t, send := f.t, *newOrderedSend("orders")
-		f.setAlphaPaused(true)
-		delayed := signRepeat(f, send, "key")
-		expectCode(t, f.executeSigned(signFirst(f, send, "key")).Err, ir.CodePaused)
-		f.Run(ir.Second)
-		secondRefused := signRepeat(f, send, "key")
-		expectCode(t, f.executeSigned(secondRefused).Err, ir.CodePaused)
-		f.setAlphaPaused(false)
-		f.Run(ir.Second)
-		expectCode(t, f.executeSigned(delayed).Err, ir.CodePaused)
-		expectCode(t, f.executeSigned(secondRefused).Err, ir.CodePaused)
-		expectCode(t, f.executeSigned(signRepeat(f, *newSend(hub), "key")).Err, ir.CodeIdempotencyConflict)
-		saved := f.executeSigned(signRepeat(f, send, "key"))
-		f.Run(ir.Second)
-		expectSameResult(t, f.executeSigned(signFirst(f, send, "key")), saved)
-		expectSameResult(t, f.executeSigned(signRepeat(f, send, "key")), saved)
-		expectEqual(t, "the number of executions", f.Finish(ir.Minute).Executed, 1)
-		f.Now = f.Now.Add(ir.ProducerRetention + ir.Hour)
-		f.Run(ir.Second)
-		f.alpha.Include([]byte{0}, nil) // A block expires the producers.
-		f.Run(ir.Minute)
-		expectEqual(t, "the shares of producers and responses", f.alpha.SumProducerShares(), 0)
-	})
-}
-
 func TestPermanentRefusalOfAKeyStays(t *testing.T) {
 	forKeyWriterPairs(t, func(f *fixture, signFirst, signRepeat keyWriter) {
 		send := *newSend(beta)
@@ -89,27 +64,16 @@ func TestPermanentRefusalOfAKeyStays(t *testing.T) {
 	})
 }
 
-func TestRateLimitedKeyIsSavedLater(t *testing.T) {
-	forKeyWriterPairs(t, func(f *fixture, signFirst, signRepeat keyWriter) {
-		f.reviseLedger(alpha, func(ledger *registry.Ledger) { ledger.RateLimit = 1 })
-		f.alpha.Post(repeatSend(10, newSend(beta))...)
-		expectCode(f.t, f.executeSigned(signFirst(f, *newSend(beta), "key")).Err, ir.CodeRateLimited)
-		f.Run(5 * ir.Second)
-		expectCode(f.t, f.executeSigned(signRepeat(f, *newSend(beta), "key")).Err, "")
-	})
-}
-
-// A lost block may have replaced the refusal.
-func TestRestoredLedgerKeepsAKeyWithATransientRefusalFromRunning(t *testing.T) {
+func TestPausedRefusalOfAKeyStays(t *testing.T) {
 	forKeyWriterPairs(t, func(f *fixture, signFirst, signRepeat keyWriter) {
 		f.setAlphaPaused(true)
 		expectCode(f.t, f.executeSigned(signFirst(f, *newSend(beta), "key")).Err, ir.CodePaused)
 		f.setAlphaPaused(false)
-		f.restoreAlpha()
-		f.Run(ir.Second)
-		expectCode(f.t, f.executeSigned(signRepeat(f, *newSend(beta), "key")).Err, ir.CodeRolledBack)
-		f.alpha.Execute(&ir.Reconcile{Keys: true})
-		expectCode(f.t, f.executeSigned(signRepeat(f, *newSend(beta), "key")).Err, "")
+		f.Run(5 * ir.Second)
+		expectCode(f.t, f.executeSigned(signRepeat(f, *newSend(beta), "key")).Err, ir.CodePaused)
+		results, err := f.alpha.GetKeyResults("admin", "key")
+		expectCode(f.t, err, "")
+		expectCode(f.t, results[0].Err, ir.CodePaused)
 	})
 }
 
@@ -141,4 +105,41 @@ func TestClientAtItsShareOfKeysCanRepeatAndCommit(t *testing.T) {
 		expectSameResult(t, executeInNewProducer(addKey(newSend(beta), "100")), first)
 		expectCode(t, executeInNewProducer(&ir.Call{Application: inbox.Name, Input: []byte{1, 0}}).Err, "")
 	}
+}
+
+func TestKnownIssueKeyedBatchNeedsANewKeyAfterAPause(t *testing.T) {
+	f := newFixture(t)
+	first, second := addKey(newOrderedSend("orders"), "first"), addKey(newOrderedSend("orders"), "second")
+	f.setAlphaPaused(true)
+	expectCode(t, f.alpha.Execute(first, second)[0].Err, ir.CodePaused)
+	f.setAlphaPaused(false)
+	f.Run(5 * ir.Second)
+	results := f.alpha.Execute(first, second)
+	knownissue.Expect(t, results[0].Err != nil && results[1].Err != nil, "the repeat of the batch saves no message after the pause")
+}
+
+func TestStoredBacklogRefusalOfAKeyedSendIsMarkedAndStays(t *testing.T) {
+	f := newFixture(t)
+	send := *newSend(beta)
+	send.Payload = make([]byte, 1<<10)
+	keyed := send
+	for _, backlogBytes := range []uint64{16 << 10, 1 << 30} {
+		f.reviseLedger(alpha, func(ledger *registry.Ledger) { ledger.Limits.BacklogBytes = backlogBytes })
+		f.Run(2 * ir.Second)
+		refusal := f.alpha.Execute(append(repeatSend(100, &send), addKey(&keyed, "key"))...)[100].Err
+		expectCode(t, refusal, ir.CodeBacklogFull)
+		expectEqual(t, "the number of marks", strings.Count(refusal.Detail, ir.StoredPrefix), 1)
+	}
+}
+
+// The TypeScript SDK, the JSON API and calls use the key's own transaction.
+func TestKnownIssueOwnTransactionOfAKeyStaysRateLimited(t *testing.T) {
+	f, signOwn := newFixture(t), keyWriters["own transaction"]
+	f.reviseLedger(alpha, func(ledger *registry.Ledger) { ledger.RateLimit = 1 })
+	f.alpha.Post(repeatSend(10, newSend(beta))...)
+	expectCode(t, f.executeSigned(signOwn(f, *newSend(beta), "key")).Err, ir.CodeRateLimited)
+	f.reviseLedger(alpha, func(ledger *registry.Ledger) { ledger.RateLimit = 0 })
+	f.Run(5 * ir.Second)
+	refusal := f.executeSigned(signOwn(f, *newSend(beta), "key")).Err
+	knownissue.Expect(t, refusal != nil && refusal.Code == ir.CodeRateLimited, "the key gets rate_limited without a limit")
 }

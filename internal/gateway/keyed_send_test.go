@@ -60,7 +60,7 @@ func TestKeyedSendNeedsAScopedTransaction(t *testing.T) {
 }
 
 func TestStoredRefusalOfAKeyedSendFencesEveryRepeatOfItsBatch(t *testing.T) {
-	f := newFixtureWithRules(t, 4)
+	f := newFixture(t)
 	first, second := addKey(newOrderedSend("orders"), "first"), addKey(newOrderedSend("orders"), "second")
 	for _, isPaused := range []bool{true, false} {
 		f.reviseLedger(alpha, func(ledger *registry.Ledger) { ledger.Paused = isPaused })
@@ -72,7 +72,7 @@ func TestStoredRefusalOfAKeyedSendFencesEveryRepeatOfItsBatch(t *testing.T) {
 }
 
 func TestKeyedSendStoresNoRefusalOfARateLimit(t *testing.T) {
-	f := newFixtureWithRules(t, 4)
+	f := newFixture(t)
 	f.reviseLedger(alpha, func(ledger *registry.Ledger) { ledger.RateLimit = 1 })
 	results := f.alpha.Execute(append(repeatSend(10, newSend(beta)), addKey(newSend(beta), "batched"))...)
 	expectCode(t, results[10].Err, ir.CodeRateLimited)

@@ -24,9 +24,6 @@ func (t *Table) CheckIncarnation(transaction *ir.ClientTransaction, now ir.Time)
 	return t.restore.CheckLostTransaction(transaction, now, func() restore.Producer {
 		key := EncodeKey(transaction)
 		p, startedIn := t.loadProducer(key, transaction), uint64(0)
-		if t.isRetryOfRefusal(&p, transaction) {
-			return restore.Producer{} // A lost block may have replaced the refusal.
-		}
 		if p.isKnown {
 			persist.DecodeFields(t.block.Store.Get(persist.AddPrefix(persist.PrefixProducerIncarnation, key)), &startedIn)
 		}

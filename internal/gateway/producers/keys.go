@@ -17,18 +17,13 @@ const (
 
 func (t *Table) saveKeyRecord(p *producer, validUntil ir.Time, operationsHash ir.Hash, result ir.OperationResult) {
 	response := (&ir.Response{Results: []ir.OperationResult{result}}).Encode()
-	if p.isKnown {
-		t.removeRefusal(p)
-	}
 	p.expiresAt = uint64(validUntil.Add(ir.ProducerRetention))
 	record := append(wire.AppendUint(append(t.block.Record[:0], keyRecordMarker), p.expiresAt), operationsHash[:]...)
 	t.block.Record = append(record, response...)
 	t.block.Store.Set(persist.AddPrefix(persist.PrefixProducer, p.key), t.block.Record)
+	t.shares.Producers.Add(p.sender, 1)
 	t.shares.Responses.Add(p.sender, uint64(responseOverhead+len(response)))
-	if !p.isKnown {
-		t.shares.Producers.Add(p.sender, 1)
-		t.registerProducer(p)
-	}
+	t.registerProducer(p)
 }
 
 func (p *producer) decodeKeyRecord(stored []byte) {
@@ -48,8 +43,8 @@ func EstimateKeyWork(operations []ir.Operation) (work int) {
 	return work
 }
 
-// DeduplicateKeys returns run, except that a send with a key runs only if the ledger has no record of that key, or
-// isRetryOfRefusal holds. hashes has the result of ir.Send.HashWithoutKey at the index of each such send.
+// DeduplicateKeys returns run, except that a send with a key runs only if the ledger has no record of that key. hashes
+// has the result of ir.Send.HashWithoutKey at the index of each such send.
 func (t *Table) DeduplicateKeys(outer *ir.ClientTransaction, hashes []ir.Hash, run RunOperation) RunOperation {
 	t.extendFilter(len(hashes))
 	return func(index int) ir.OperationResult {
@@ -68,31 +63,36 @@ func (t *Table) DeduplicateKeys(outer *ir.ClientTransaction, hashes []ir.Hash, r
 			if err != nil {
 				return ir.OperationResult{Err: err}
 			}
-			if !t.isRetryOfRefusal(&p, &own) {
-				result := decodeResults(encoded)[0]
-				if result.Err != nil && result.Err.Code == ir.CodeRateLimited {
-					result.Err.Detail = ir.StoredPrefix + result.Err.Detail
-				}
-				return result
-			}
+			return t.markStoredRefusal(decodeResults(encoded)[0])
 		}
 		if err := t.checkNewKey(&p, &own); err != nil {
 			return ir.OperationResult{Err: err}
 		}
 		result := run(index)
 		// A producer sends a rate-limited message again, which a stored refusal would prevent.
-		if result.Err == nil || result.Err.Code != ir.CodeRateLimited {
-			t.saveKeyRecord(&p, own.ValidUntil, hashes[index], result)
+		if result.Err != nil && result.Err.Code == ir.CodeRateLimited {
+			return result
 		}
-		return result
+		t.saveKeyRecord(&p, own.ValidUntil, hashes[index], result)
+		return t.markStoredRefusal(result)
 	}
+}
+
+// markStoredRefusal adds ir.StoredPrefix to the stored result of a key, if a refusal that is not stored can have its code.
+func (t *Table) markStoredRefusal(result ir.OperationResult) ir.OperationResult {
+	if result.Err != nil && (result.Err.Code == ir.CodeRateLimited || result.Err.Code == ir.CodeBacklogFull && t.block.HasRulesV5()) {
+		marked := *result.Err
+		marked.Detail = ir.StoredPrefix + marked.Detail
+		result.Err = &marked
+	}
+	return result
 }
 
 func (t *Table) checkNewKey(p *producer, own *ir.ClientTransaction) *ir.Error {
 	if err := t.CheckIncarnation(own, t.block.Time); err != nil {
 		return err
 	}
-	if err := CheckTransaction(own, 0, t.block.Time); err != nil {
+	if err := CheckTransaction(own, p.last, t.block.Time); err != nil {
 		return err
 	}
 	return t.checkProducerShares(p, keyReserveCount)

@@ -99,22 +99,17 @@ func (t *Table) applyClientTransaction(
 ) ([]byte, *ir.Error) {
 	key := EncodeKey(transaction)
 	p := t.loadProducer(key, transaction)
-	last := t.getLastSequence(&p, transaction)
-	if err := CheckTransaction(transaction, last, t.block.Time); err != nil {
+	if err := CheckTransaction(transaction, p.last, t.block.Time); err != nil {
 		return nil, err
 	}
-	isRetry := last < p.last
 	if transaction.Sequence <= p.last {
-		if response, err := t.loadResponse(&p, transaction.Sequence, operationsHash); err != nil || !isRetry {
-			return response, err
-		}
-		t.removeRefusal(&p)
+		return t.loadResponse(&p, transaction.Sequence, operationsHash)
 	}
 	if p.keyResponse != nil { // A client may continue the producer of a key like any other.
 		t.block.Store.Set(getResponseKey(key, p.last), p.keyResponse)
 	}
 	t.releaseResponses(&p, transaction.Acknowledged)
-	if err := t.checkProducerShares(&p, getReserveCount(transaction)); err != nil && !isRetry {
+	if err := t.checkProducerShares(&p, getReserveCount(transaction)); err != nil {
 		if p.isKnown {
 			t.saveProducer(&p)
 		}

@@ -42,8 +42,7 @@ func Open(context *block.Context, tracker *restore.Tracker, state *State, shares
 	return &Table{block: context, restore: tracker, state: state, shares: shares, expiries: context.Store.Queue("producers")}
 }
 
-// GetLastSequence returns the last sequence of the producer with key that transaction, which is of it, cannot run again.
+// GetLastSequence returns the last applied sequence of the producer with key, which is that of transaction.
 func (t *Table) GetLastSequence(key []byte, transaction *ir.ClientTransaction) uint64 {
-	p := t.loadProducer(key, transaction)
-	return t.getLastSequence(&p, transaction)
+	return t.loadProducer(key, transaction).last
 }

@@ -79,5 +79,5 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [Four leads on the order across restores and processes](order-across-restores-and-processes.md) | `TestRepeatedReconciliationKeepsALaterStopAfterAFailedRefresh` |
 | [The wait for a link's rate limit counted towards the timeout](rate-limit-wait-counts-towards-timeout.md) | `TestEarlierAnswerDoesNotShortenTheWaitForARateLimit` |
 | [A requeued transaction let a producer skip ordered messages](requeued-transaction-skips-ordered-messages.md) | `TestProducerKeepsOrderUnderSeededFaults` |
-| ["Retry later" was stored under a key for 24 hours](transient-refusal-stays-under-its-key.md) |  |
+| ["Retry later" was stored under a key for 24 hours](transient-refusal-stays-under-its-key.md) | `TestRateLimitOfTheSourceLeavesTheKeyOfASingleSendUnused` |
 | [A worker's lease did not run while its machine was suspended](lease-ignores-suspension.md) | `TestWorkerHandlesNoEntryAfterASuspensionBeyondItsLease` |

@@ -66,7 +66,7 @@ async function runCase({ directory, workload }: Case) {
       if (isUnsaved) channel.variants[index] = (channel.variants[index] ?? 0) + 1;
       else if (isSaved || (isUnknown && !hasKeys)) [channel.nextIndex, channel.isConfirmed] = [index + 1, isSaved];
     }
-    // The ledger's time advances with its requests, and the repeat of a refused key needs a later date.
+    // The ledger's time advances with its requests, so this one lets its limits recover.
     if (answers.some((answer) => typeof answer !== "string")) await client.refreshRegistry("A");
     if (!String(answers[0]).includes("resumeChannel")) continue;
     // The error of a batch names no channel, and all of its recoveries have ended.

@@ -383,9 +383,7 @@ export class Client {
     const unknownFates = this.#unknownFates.get(ledger.id) ?? new UnknownFates(this.timeouts.requestTimeoutMs + ledger.finality_delay_ms);
     this.#unknownFates.set(ledger.id, unknownFates);
     const getRecord = () => this.#registry.resolveLedger(ledgerName);
-    // A key's date must not be ahead, or its transaction could replace the refusal of a repeat that was signed later.
-    const getSigningTime = ({ sequence }: Producer) =>
-      this.#clocks.getSigningTime(ledger.id, hasMessageKeys ? 1n : sequence, this.#scopes.acceptsScopes(getRecord()));
+    const getSigningTime = ({ sequence }: Producer) => this.#clocks.getSigningTime(ledger.id, sequence, this.#scopes.acceptsScopes(getRecord()));
     const generated = firstProducer.key?.generated;
     let signedAtMs = 0;
     const createSubmission = (producer: Producer, encoded: Uint8Array[]) => {

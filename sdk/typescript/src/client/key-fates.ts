@@ -6,7 +6,7 @@ import { ChannelGapError } from "./ordering.js";
 /** The bound of each set of keys. */
 const MAX_KEY_COUNT = 2 ** 16;
 /** The refusals of a message that may not be the stored result of its key. */
-const UNSTORED_CODES = ["rolled_back", "transaction_expired", "backlog_full"];
+const UNSTORED_CODES = ["rolled_back", "transaction_expired"];
 
 /** A write had no effect, but an earlier one with its idempotency key may have been saved. Repeat it with the same key. */
 export class EarlierWriteUnknownError extends HopgateError {
@@ -18,7 +18,7 @@ export class EarlierWriteUnknownError extends HopgateError {
 
 /** Reports whether `refusal`, the result of a message with its own key, is certain to be the stored result of that key. */
 function isStoredRefusal({ code, detail }: HopgateError): boolean {
-  if (code === "rate_limited") return detail.startsWith("stored for its key: ");
+  if (code === "rate_limited" || code === "backlog_full") return detail.startsWith("stored for its key: ");
   return !detail.startsWith("not run: ") && !UNSTORED_CODES.includes(code);
 }
 
