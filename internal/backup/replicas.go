@@ -17,8 +17,7 @@ func (r *restoreRun) listStatuses(ctx context.Context, target *Target) []netdir.
 }
 
 // checkHostFiles fails if a host has installed another file than the target's. It waits until the ledger has elected
-// a leader or all its replicas answer, and until one has the backup's height: a host with an earlier release, or one
-// that was started with `hopgate up`, reports no file.
+// a leader or all its replicas answer, and until one has the backup's blocks.
 func (r *restoreRun) checkHostFiles(ctx context.Context, target *Target) error {
 	if len(target.Remote) == 0 {
 		return nil
@@ -29,13 +28,17 @@ func (r *restoreRun) checkHostFiles(ctx context.Context, target *Target) error {
 		"and then repeat it here"
 	for ; ctx.Err() == nil; timeutil.Sleep(ctx, servicePollInterval) {
 		var mismatched []string
-		openCount, hasLeader := 0, false
+		openCount, pastBackupCount, hasLeader, hasBackup := 0, 0, false, false
 		for _, status := range r.listStatuses(ctx, target) {
 			if r.hasOtherFile(target, &status) {
 				mismatched = append(mismatched, status.Name)
 			}
 			if status.GetProcessIdentity() != "" {
 				openCount++
+			}
+			if status.Height >= file.Height {
+				pastBackupCount++
+				hasBackup = hasBackup || r.mayFinishWith(target, &status)
 			}
 			maxHeight, hasLeader = max(maxHeight, status.Height), hasLeader || status.IsElected || status.Leader
 		}
@@ -44,12 +47,30 @@ func (r *restoreRun) checkHostFiles(ctx context.Context, target *Target) error {
 			return ir.Errorf(ir.CodeInvalidArgument, "the hosts of %s have installed another backup than %s, so the "+
 				"restore is not finished; %s", strings.Join(mismatched, ", "), file.Path, remedy)
 		}
-		if maxHeight >= file.Height && (hasLeader || openCount == len(target.local)+len(target.Remote)) {
+		memberCount := len(target.local) + len(target.Remote)
+		if hasBackup && (hasLeader || openCount == memberCount) {
 			return nil
+		}
+		if hasLeader && pastBackupCount == memberCount {
+			return ir.Errorf(ir.CodeInvalidArgument, "no replica of %[1]s reports block %[2]d of %[3]s, so the restore is not "+
+				"finished; %[4]s. Hosts with release 54749450 cannot report it: if each has installed that file, run "+
+				"`hopgate ledger finish-restore %[1]s`", file.Ledger, file.Height, file.Path, remedy)
 		}
 	}
 	return ir.Errorf(ir.CodeUnavailable, "%s has not started with block %d of %s, and the highest block of its replicas is %d; %s",
 		file.Ledger, file.Height, file.Path, maxHeight, remedy)
+}
+
+// mayFinishWith reports whether the replica with status has the backup's last block, or serves already. status.Height
+// does not show that, because a leader adds blocks while it waits.
+func (r *restoreRun) mayFinishWith(target *Target, status *netdir.ReplicaStatus) bool {
+	if slices.Contains(target.local, status.Name) || status.RestoreProgress == r.formatProgress(target, phaseInstalled) {
+		return true
+	}
+	if status.Incarnation < r.current.GetLedger(target.Backup.LedgerID).Incarnation {
+		return status.VerifiedHeight >= target.Backup.Height
+	}
+	return status.RestoredHeight >= target.Backup.Height || status.Leader && !status.AwaitsRestore
 }
 
 // hasOtherFile reports whether the replica with status waits for the target's restore on a disk from another file.

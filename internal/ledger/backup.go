@@ -53,5 +53,12 @@ func (r *Replica) GetRestoredHeight() uint64 {
 	return r.termSpans.FindLastHeightBefore(applied.GetOffset())
 }
 
+// GetVerifiedHeight returns the height of the last applied block that the next restore would keep, or 0 if it is unknown.
+// It excludes the blocks that copies have added while they waited.
+func (r *Replica) GetVerifiedHeight() uint64 {
+	applied, _ := r.getIncarnations()
+	return r.termSpans.FindLastHeightBefore((applied + 1).GetOffset())
+}
+
 // CanServeInTerm is false for the terms in which a group with too few original disks waits for a restore.
 func CanServeInTerm(term uint64) bool { return !raftlog.IsUnverifiedTerm(term) }

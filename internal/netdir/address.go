@@ -46,6 +46,8 @@ type ReplicaStatus struct {
 	Incarnation ir.Incarnation `json:"incarnation,omitempty"`
 	// RestoredHeight is the last block from before that restore, or 0 if it is unknown.
 	RestoredHeight uint64 `json:"restored_height,omitempty"`
+	// VerifiedHeight is the last block that the next restore would keep, or 0 if it is unknown.
+	VerifiedHeight uint64 `json:"verified_height,omitempty"`
 	// DroppedBlocks has the blocks that a restore has dropped from this replica's log, and that the ledger lacks.
 	DroppedBlocks []DroppedBlocks `json:"dropped_blocks,omitempty"`
 	// RestoreProgress is the result of Directory.LoadRestoreProgress at the replica's start.

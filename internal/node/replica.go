@@ -168,13 +168,14 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) api.Server 
 	serveStatus := http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		var status ledger.Status
 		var witness string
-		var restoredHeight uint64
+		var restoredHeight, verifiedHeight uint64
 		var awaitsClockSync, hasOriginalDisk bool
 		var droppedBlocks []netdir.DroppedBlocks
 		droppedFiles := n.listDroppedBlocksFiles()
 		if err := n.runEvent(request.Context(), func() {
 			droppedBlocks = selectLostBlocks(replica, droppedFiles)
 			status, hasOriginalDisk, restoredHeight = replica.GetStatus(), replica.HasOriginalDisk(), replica.GetRestoredHeight()
+			verifiedHeight = replica.GetVerifiedHeight()
 			if blockers := replica.ListBlockers(); len(blockers) > 0 && !blockers[0].AwaitsRestore() {
 				witness = n.newest.Load().GetLedgerName(blockers[0].Ledger)
 				awaitsClockSync = blockers[0].AwaitsClockSync()
@@ -191,7 +192,8 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) api.Server 
 			IsDiverged: status.Digests.DisputedHeight > 0, Incarnation: status.Incarnation, IsElected: status.LeaderName == n.Name,
 			FirstStartToken: status.FirstStartToken, AwaitsPermit: status.AwaitsPermit, ProcessToken: processToken,
 			HasOriginalDisk: hasOriginalDisk, IsDrained: n.isDrained.Load(), RestoredHeight: restoredHeight, RestoreProgress: restoreProgress,
-			DroppedBlocks: droppedBlocks,
+			VerifiedHeight: verifiedHeight,
+			DroppedBlocks:  droppedBlocks,
 		})
 	})
 	return api.NewServer(api.Config{

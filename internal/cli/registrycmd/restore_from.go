@@ -3,6 +3,7 @@ package registrycmd
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -42,8 +43,18 @@ func addRestoreFromFiles(c *command.Context, restoreCommand *cobra.Command) {
 		if err != nil {
 			return err
 		}
-		return c.Print(result, "%s", describeRestore(result, c.Directory.IsOperator()))
+		return errors.Join(c.Print(result, "%s", describeRestore(result, c.Directory.IsOperator())), checkKeptHeights(result))
 	}
+}
+
+// checkKeptHeights fails if a ledger serves without the last block of its backup.
+func checkKeptHeights(result *backup.Result) error {
+	for _, target := range result.Ledgers {
+		if file := target.Backup; target.Height > 0 && target.Height < file.Height {
+			return fmt.Errorf("%s has continued from block %d, expected at least block %d of %s", file.Ledger, target.Height, file.Height, file.Path)
+		}
+	}
+	return nil
 }
 
 func describeRestore(result *backup.Result, isOperator bool) string {
@@ -57,6 +68,9 @@ func describeRestore(result *backup.Result, isOperator bool) string {
 			lines = append(lines, "Disks that already have the backup's blocks or later ones: "+strings.Join(target.Kept, ", ")+".")
 		}
 		lines = append(append(lines, describeLoss(target)), target.DroppedBlocks...)
+		if result.IsFinished && target.Height == 0 {
+			lines = append(lines, "That block is NOT verified, because no replica reports the block from which it has continued.")
+		}
 		if result.IsFinished {
 			lines = append(lines, fmt.Sprintf("%[1]s serves again. `hopgate ledger losses %[1]s` lists the IDs to reconcile. It refuses "+
 				"ordered sends and unknown idempotency keys until `hopgate ledger reconcile %[1]s`.", file.Ledger))

@@ -17,6 +17,10 @@ Nothing compared the hosts' files, and the output came from the file.
 A state without a span for that block, as 635ed7f leaves it, is still compared by its history's number. A host records the checksum of its file, and its replicas report that.
 Step 4 compares it before it spends the permit, and also waits for the backup's height, for hosts that report nothing. The printed height comes from the serving replicas' term spans.
 
+A model tester (restore) then passed that wait on older disks: a waiting leader adds about 30 blocks in 3 s, and they counted. 100 of 120 messages were gone after exit 0.
+Step 4 now needs a replica that reports the file, or the backup's height without the blocks of unverified terms (`TestRestoreIsNotFinishedOnOlderDisksThatHaveWaited`), and exits 1 if the ledger has continued from an earlier block.
+Hosts of 54749450 report neither, so a ledger with only such hosts needs `ledger finish-restore`. The blocks that volume snapshots add while they wait for a witness still count.
+
 **Rejected.** The checksum in the restore's revision would refuse in step 3 already, but changes the format of revisions, and a restore could then not be signed on mixed releases.
 
 **Tests.** `TestRestoreReplacesOlderDisksThatHaveHadAnElection`, `TestRestoreRefusesANewerDiskOfAnotherHistory`, `TestRestoreIsNotFinishedWhileHostsHaveAnotherFile`, `TestDiskIsComparedWithABackupByItsBlocks`.

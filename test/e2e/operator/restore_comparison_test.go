@@ -112,6 +112,32 @@ func TestRestoreIsNotFinishedWhileHostsHaveAnotherFile(t *testing.T) {
 	requireInboxSize(t, d.Network, 2)
 }
 
+func TestRestoreIsNotFinishedOnOlderDisksThatHaveWaited(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t)
+	oldPath := takeBackup(t, d.Network, "b")
+	d.sendMessage()
+	newPath := takeBackup(t, d.Network, "b")
+	d.loseLedger()
+	restore := []string{"ledger", "restore", "b", "--from", newPath}
+	d.MustRun(restore...)
+	oldFile, err := backup.Verify(t.Context(), oldPath, func(int64) {})
+	d.RequireNoError(err)
+	for _, name := range listReplicas("b") {
+		host := d.getHost(name)
+		_, err := oldFile.Install(t.Context(), host.Directory.GetDataDirectory(name), name, false, func(int64) {})
+		d.RequireNoError(err)
+		host.Run("up", name, "--timeout", "1s") // It does not become ready.
+	}
+	requireFailure(t, d.Run(restore...), "no replica of b reports block")
+	for _, name := range listReplicas("b") {
+		d.getHost(name).MustRun("down", "b")
+	}
+	d.restoreHosts(newPath)
+	d.MustRun(restore...)
+	requireInboxSize(t, d.Network, 2)
+}
+
 func TestNeedlessRestoreIsRefusedOnSeveralHosts(t *testing.T) {
 	t.Parallel()
 	d := startDeployment(t)
