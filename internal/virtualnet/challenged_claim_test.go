@@ -24,6 +24,8 @@ func TestChallengedClaimDoesNotDelayARestart(t *testing.T) {
 				n.startAll(n.listReplicas(beta))
 				n.restartFrom(n.backUpAlpha())
 				n.callAlpha()
+				n.startAll(n.listReplicas(beta))
+				n.exchangeMessages()
 			}
 		})
 	}

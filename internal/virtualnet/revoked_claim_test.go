@@ -64,3 +64,15 @@ func TestLostClaimOfRevokedKeysPreventsService(t *testing.T) {
 		})
 	}
 }
+
+func TestBackdatedClaimAfterTheFirstStartDoesNotOutlastItsRevocation(t *testing.T) {
+	t.Parallel()
+	n := startPair(t, "optimistic")
+	n.exchangeMessages()
+	n.World.RunFor(10 * time.Second)
+	n.forgeClaimAt(1)
+	n.revokeProposers()
+	n.World.RunFor(10 * time.Second)
+	n.restartFrom(n.backUpAlpha())
+	n.callAlpha()
+}

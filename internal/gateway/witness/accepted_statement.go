@@ -100,7 +100,10 @@ func (e *Evidence) retainStatement(retained *acceptedStatements, verified *Trans
 		if !e.isStatementObsolete(*previous) {
 			added.Claim.MaxTime = max(added.Claim.MaxTime, previous.Claim.MaxTime, previous.Time)
 		}
-		previous.Claim.MaxTime, previous.Claim.LastAcceptedAt = added.Claim.MaxTime, added.Claim.LastAcceptedAt
+		previous.Claim.MaxTime = added.Claim.MaxTime
+		if added.Height < previous.Height && now.Sub(previous.AcceptedAt) <= maxStatementDisorder {
+			previous.Claim.LastAcceptedAt = added.Claim.LastAcceptedAt
+		}
 	}
 	if added.Height >= previous.Height || now.Sub(previous.AcceptedAt) > maxStatementDisorder {
 		if added.Origin == originDelivery || added.Origin == originProtocol && e.block.HasRulesV5() {

@@ -100,7 +100,8 @@ func (e *Evidence) mayBeLost(witness ir.LedgerID, claim *earlierClaim, checkpoin
 	mayFollowHead := (claim.isNewest || latest >= e.block.Time) &&
 		e.getWitnessTime(e.GetNewestRegistry(), witness) <= claim.lastAcceptedAt
 	return mayFollowHead || slices.ContainsFunc(e.restore.ListRestarts(), func(restart restore.Restart) bool {
-		return restart.PreviousTime <= latest && earliest < restart.Time && claim.acceptedAt <= restart.Time.Add(maxDeliveryDelay) &&
+		// The first start ends no outage: the disks before it count as copies, so it cannot follow a lost block unnoticed.
+		return restart.PreviousTime > 0 && restart.PreviousTime <= latest && earliest < restart.Time && claim.acceptedAt <= restart.Time.Add(maxDeliveryDelay) &&
 			restart.WitnessTimes[witness] <= claim.lastAcceptedAt
 	})
 }

@@ -23,3 +23,10 @@ bring such a checkpoint to an idle sender. Each restart records those checkpoint
 **Cost.** At most one certificate per ledger and second while claims are challenged, and about 20 bytes per restart and optimistic link.
 
 **Still open.** A claim or a batch that is forged during the outage, or within about 2 s before it (`TestKnownIssueForgedClaimMakesARestartWait`).
+
+## Two faults of these fixes
+
+- A model tester (ledgers and links) kept an intact ledger down at its second restart. A displaced false claim got the `LastAcceptedAt` of the genuine one that displaced it, and so counted for the first outage.
+  It now gets that only from a claim that it hides. The tester's extension of `TestChallengedClaimDoesNotDelayARestart` shows it.
+- An earlier tester's script, in which revoked keys had claimed heights with the time 1, failed at its restart. The ledger's first start counted as an outage from time 0, which has every such date.
+  It no longer counts. `TestBackdatedClaimAfterTheFirstStartDoesNotOutlastItsRevocation` failed without that. A backdated claim within a minute after a real restart still needs `skip-witness`, also after its revocation, which 54749450 did not.
