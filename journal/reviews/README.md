@@ -5,6 +5,7 @@ Second readings of designs, code, promises and changed tests.
 - [An independent check of the operations on hosts, backups and retirements](operations-check.md)
 - [Caveats that excused a loss or a leak](caveats.md)
 - [Changed tests of the storage and runtime ports](changed-tests-rules-4-tstorage.md)
+- [Changed tests of rules version 5](changed-tests-rules-5.md)
 - [Design review](design-review.md)
 - [Five known limits of the agents](optimistic-known-limits.md)
 - [Reproductions of restores, and the tests that replace them](changed-tests-rules-4-restore.md)

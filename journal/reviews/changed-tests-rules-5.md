@@ -40,7 +40,7 @@ Seeds 1 to 600 pass with the narrower checks. Their schedules are unchanged.
 | `TestDiskOfAbandonedHistoryIsSetAside`, `TestRestoreAppliesNoUncommittedBlock`, `TestForcedRestoreReportsTheWaitForATruncation` | Name the absent member as lost | A forced restore now requires that. Same assertions |
 | `TestLostBatchThatArrivesAfterTheWitnessAnswerStopsTheLedger` | Committees too | Stricter |
 | `TestLostBatchThatStopsNoLedgerGivesNoForeignVerdict` | Removes the certificate | That is the batch of before. The row above has the new one |
-| `TestStoredRefusalOfAKeyedSendFencesEveryRepeatOfItsBatch`, `TestKeyedSendStoresNoRefusalOfARateLimit` | Pinned to rules version 4 | Version 5 differs by intent, and has key_retry_test.go |
+| `TestStoredRefusalOfAKeyedSendFencesEveryRepeatOfItsBatch`, `TestKeyedSendStoresNoRefusalOfARateLimit` | Pinned to rules version 4 | Version 5 differed by intent. That rule was removed later, and both run under the current rules again |
 | `TestLinkRateLimitIsNotStoredUnderAKey` | Bypasses admission | Same assertions on the block |
 | `TestUnscopedSendsDoNotEvadeTheRateLimitOfALink`, `TestPermitOfAnUnobservedRestoreReusesNoID`, `TestSourceProofBindsTheDigest` | Were known issues | Stricter |
 | `TestVerifyRequiresTheExpectedDigest`, `TestForgedFutureIDsFailWithConflictUntilTheStreamIsAdvanced`, the vectors in both languages | Pass an expectation | Such a status proof needs one. The refusals without it are tested |
