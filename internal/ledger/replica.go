@@ -15,6 +15,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/ledger/group"
 	"github.com/fallowmere/hopgate/internal/ledger/permit"
 	"github.com/fallowmere/hopgate/internal/ledger/proxy"
+	"github.com/fallowmere/hopgate/internal/ledger/raftlog"
 	"github.com/fallowmere/hopgate/internal/ledger/recovery"
 	"github.com/fallowmere/hopgate/internal/ledger/snapshot"
 	"github.com/fallowmere/hopgate/internal/ledger/subscription"
@@ -74,7 +75,8 @@ func NewReplica(env actor.Environment, config Config) *Replica {
 		EndMemberLoss: config.EndMemberLoss, SaveDroppedBlocks: config.SaveDroppedBlocks,
 	}, recovery.Lifecycle{
 		Suspend: r.suspend, OpenSession: r.openSession, JoinRaft: r.startRaft, GetIncarnations: r.getIncarnations,
-		HandlePoll: func() { r.diskWitness.StartRound() },
+		GetTermSpans: func() raftlog.TermSpans { return r.termSpans },
+		HandlePoll:   func() { r.diskWitness.StartRound() },
 	})
 	r.permits = permit.NewGate(config.Ledger, config.RestorePermits, permit.Restores{
 		GetIncarnations: r.getIncarnations, CheckUnprovenBlocks: r.checkUnprovenBlocks,

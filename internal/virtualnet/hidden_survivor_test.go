@@ -83,3 +83,102 @@ func TestKnownIssueForcedVolumeSnapshotsDoNotWaitForASurvivor(t *testing.T) {
 	knownissue.Expect(t, isServing && n.saveMessage(alpha, "other") == lost,
 		"a forced recovery from volume snapshots reuses the ID of a message that a stopped replica has")
 }
+
+// Volume snapshots look like originals, so they wait for their witness in an ordinary term.
+func TestVolumeSnapshotsThatHaveWaitedDoNotHideASurvivor(t *testing.T) {
+	t.Parallel()
+	n := startPair(t, "committee")
+	n.exchangeMessages()
+	replicas := n.listReplicas(alpha)
+	snapshots := n.copyDisks(replicas...)
+	last := n.saveMessage(alpha, "last")
+	n.waitForExecution(last)
+	n.powerOff(n.listRelayers())
+	n.World.RunFor(time.Second)
+	survivor := n.copyDisks(replicas[3])
+	n.restartFrom(snapshots)
+	n.World.RunFor(time.Minute)
+	n.closeReplicas(replicas)
+	n.Disks[replicas[3]] = survivor[replicas[3]]
+	n.requireRestoreWith(last)
+}
+
+// requireRestoreWith restores alpha, whose replicas are down, and checks that last is its last message.
+func (n *pair) requireRestoreWith(last ir.MessageID) {
+	n.t.Helper()
+	n.signRestore(beta)
+	for _, name := range n.listReplicas(alpha) {
+		n.SetRegistry(name, n.current)
+	}
+	n.lacksPermit = false
+	n.startAll(n.listReplicas(alpha))
+	n.startAll(n.listRelayers())
+	last.Sequence++
+	n.requireRestoreWithout(last)
+}
+
+// recoverBySnapshot starts the replica called name on an empty disk, and waits until it has a snapshot.
+func (n *pair) recoverBySnapshot(name string) {
+	n.t.Helper()
+	n.World.PowerOff(name)
+	n.Disks[name] = storagetest.NewMemoryDisk(false)
+	n.Start(name)
+	n.waitUntil(name+" has a snapshot", func() bool {
+		baseIndex, _ := n.Disks[name].Log().GetBase()
+		return baseIndex > 0
+	})
+	n.World.RunFor(time.Second)
+}
+
+func TestCopiesThatHaveRunDoNotHideASurvivorWithAnEmptyLog(t *testing.T) {
+	t.Parallel()
+	n := startPair(t, "committee")
+	replicas := n.listReplicas(alpha)
+	n.compactsLog = true
+	n.startAll(replicas)
+	n.exchangeMessages()
+	n.powerOff(n.listRelayers())
+	copies := toFileCopies(n.copyDisks(replicas...))
+	last := n.saveMessage(alpha, "last")
+	n.World.RunFor(10 * time.Second)
+	n.recoverBySnapshot(replicas[3])
+	survivor := n.copyDisks(replicas[3])
+	n.compactsLog = false
+	n.restartFrom(copies)
+	n.requireAwaitedRestore(alpha, 20*time.Second)
+	n.closeReplicas(replicas)
+	n.Disks[replicas[3]] = survivor[replicas[3]]
+	n.requireRestoreWith(last)
+}
+
+// The copies wait in the history of the restore, and one has a snapshot of their leader.
+func TestSnapshotDuringARestoreDoesNotHideASurvivor(t *testing.T) {
+	t.Parallel()
+	n := startPair(t, "committee")
+	n.exchangeMessages()
+	n.powerOff(n.listRelayers())
+	replicas := n.listReplicas(alpha)
+	copies := toFileCopies(n.copyDisks(replicas...))
+	var last ir.MessageID
+	for range 100 { // More entries than the copies add.
+		last = n.saveMessage(alpha, "later")
+	}
+	n.World.RunFor(time.Second)
+	survivor := n.copyDisks(replicas[3])
+	n.powerOff(replicas)
+	n.signRestore(beta)
+	for _, name := range replicas {
+		n.SetRegistry(name, n.current)
+	}
+	n.lacksPermit, n.compactsLog = true, true
+	n.restartFrom(copies)
+	n.requireAwaitedRestore(alpha, 20*time.Second)
+	n.recoverBySnapshot(replicas[0])
+	n.closeReplicas(replicas)
+	n.Disks[replicas[3]] = survivor[replicas[3]]
+	n.lacksPermit = false
+	n.startAll(replicas)
+	n.startAll(n.listRelayers())
+	last.Sequence++
+	n.requireRestoreWithout(last)
+}

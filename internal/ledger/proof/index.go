@@ -125,8 +125,21 @@ func (p *Proof) ReceiveProvenIndex(peer *group.Member, reader *wire.Reader) erro
 // A group that returns to snapshots reuses terms while it waits, so a survivor may have an uncommitted block at the
 // position of one of its entries. An answer to a poll therefore proves only service blocks of the member that answers.
 
-// SendProvenPosition tells a polling peer the last proven entry with service blocks, and the term of the last one in
-// the log. A current member of a term that has served sends nothing, because its leader proves more.
+// Report is the content of a group.FrameProvenPosition.
+type Report struct {
+	// Service is the last proven entry with service blocks, or zero if the sender has read none after its log's base.
+	Service raftlog.Position
+	// ServiceTerm is the term of the last service block after that base, proven or not, or 0.
+	ServiceTerm uint64
+	// Base is that base, which is proven and may have no service block. It is zero if its term is unverified.
+	Base raftlog.Position
+}
+
+// HasServiceBlocks reports whether the entry at index, which must follow the log's base, has service blocks.
+func (p *Proof) HasServiceBlocks(index uint64) bool { return hasServiceBlocks(p.log.ReadEntry(index)) }
+
+// SendProvenPosition sends a polling peer a Report. A current member of a term that has served sends nothing, because
+// its leader proves more.
 func (p *Proof) SendProvenPosition(peer *group.Member, isCurrent bool) {
 	if !peer.AcceptsProvenPosition() || isCurrent && p.servingTerm == p.node.GetTerm() {
 		return
@@ -139,15 +152,24 @@ func (p *Proof) SendProvenPosition(peer *group.Member, isCurrent bool) {
 	}
 	p.scannedIndex = p.index
 	serviceTerm := max(p.servicePosition.Term, p.FindUnprovenTerm(p.log.GetLast().Index))
-	p.env.Send(peer.Name, wire.AppendUint(p.servicePosition.Append(p.group.StartFrame(peer, group.FrameProvenPosition, 0)), serviceTerm))
+	base := raftlog.Position{Term: p.log.GetTerm(p.log.GetBaseIndex()), Index: p.log.GetBaseIndex()}
+	if raftlog.IsUnverifiedTerm(base.Term) {
+		base = raftlog.Position{}
+	}
+	frame := p.servicePosition.Append(p.group.StartFrame(peer, group.FrameProvenPosition, 0))
+	p.env.Send(peer.Name, base.Append(wire.AppendUint(frame, serviceTerm)))
 }
 
-// ReceiveProvenPosition handles a group.FrameProvenPosition on a replica that has not joined its group. serviceTerm is 0
-// if the sender's log has no service block after its base.
-func (p *Proof) ReceiveProvenPosition(reader *wire.Reader) (position raftlog.Position, serviceTerm uint64, err error) {
-	position, serviceTerm = raftlog.ReadPosition(reader), reader.Bounded(raftlog.MaxValue)
-	if err = reader.Finish(); err == nil && p.log.Contains(position) {
-		p.RaiseIndex(position.Index)
+// ReceiveProvenPosition handles a group.FrameProvenPosition on a replica that has not joined its group.
+func (p *Proof) ReceiveProvenPosition(reader *wire.Reader) (Report, error) {
+	report := Report{
+		Service: raftlog.ReadPosition(reader), ServiceTerm: reader.Bounded(raftlog.MaxValue), Base: raftlog.ReadPosition(reader),
 	}
-	return position, serviceTerm, err
+	if err := reader.Finish(); err != nil {
+		return Report{}, err
+	}
+	if p.log.Contains(report.Service) {
+		p.RaiseIndex(report.Service.Index)
+	}
+	return report, nil
 }

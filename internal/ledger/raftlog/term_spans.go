@@ -80,5 +80,15 @@ func (s TermSpans) FindLastHeightBefore(endTerm uint64) uint64 {
 	return 0
 }
 
+// FindLastVerifiedTerm returns the term of the last block that a leader may have served, or 0.
+func (s TermSpans) FindLastVerifiedTerm() uint64 {
+	for _, span := range slices.Backward(s) {
+		if !IsUnverifiedTerm(span.term) {
+			return span.term
+		}
+	}
+	return 0
+}
+
 // IsFull reports whether s may have dropped its oldest spans.
 func (s TermSpans) IsFull() bool { return len(s) == maxTermSpanCount }

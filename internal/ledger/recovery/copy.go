@@ -118,25 +118,58 @@ func (r *Recovery) abandonUnverifiedDisk() {
 	})
 }
 
-// hidesLaterBlocks reports whether this log lacks a peer's proven service block, and would still win an election against
-// that peer, because it ends with entries of unverified terms.
-func (r *Recovery) hidesLaterBlocks(proven raftlog.Position) bool {
+func (r *Recovery) receiveProvenPosition(peer *group.Member, reader *wire.Reader) error {
+	report, err := r.proof.ReceiveProvenPosition(reader)
+	r.peers[peer.Index].serviceTerm = report.ServiceTerm
+	if r.hidesLaterBlocks(report.Service, true) {
+		r.abandonForSurvivor(report.Service.Term)
+	} else if r.hidesLaterBlocks(report.Base, false) {
+		r.abandonForSurvivor(report.Base.Term)
+	}
+	return err
+}
+
+// hidesLaterBlocks reports whether this log lacks a peer's proven entry, and would still win an election against that
+// peer, because it ends with entries that a waiting leader has added. Those are the entries of unverified terms and, if
+// the proven entry has service blocks, the entries of its history that have none. Only a rollback gives such a log.
+func (r *Recovery) hidesLaterBlocks(proven raftlog.Position, isService bool) bool {
 	last, baseIndex := r.log.GetLast(), r.log.GetBaseIndex()
-	if !raftlog.IsUnverifiedTerm(last.Term) || last.IsBefore(proven) {
+	isCompacted := proven.Index < baseIndex && proven.Term <= r.log.GetTerm(baseIndex)
+	if proven.Index == 0 || last.IsBefore(proven) || isCompacted {
 		return false
 	}
-	for index := last.Index; index > baseIndex; {
-		index--
-		if term := r.log.GetTerm(index); !raftlog.IsUnverifiedTerm(term) {
-			return raftlog.Position{Term: term, Index: index}.IsBefore(proven)
+	// A waiting leader may have reused the term of the proven entry.
+	if r.log.Contains(proven) && (!isService || proven.Index == baseIndex || r.proof.HasServiceBlocks(proven.Index)) {
+		return false
+	}
+	for index := last.Index; ; index-- {
+		term := r.log.GetTerm(index)
+		switch {
+		case raftlog.IsUnverifiedTerm(term):
+			if index == baseIndex {
+				return r.isUnverifiedBaseBefore(proven)
+			}
+		case raftlog.Position{Term: term, Index: index}.IsBefore(proven):
+			return true
+		case !isService || index == baseIndex || raftlog.GetHistory(term) != raftlog.GetHistory(proven.Term) || r.proof.HasServiceBlocks(index):
+			return false
 		}
 	}
-	return proven.Index > baseIndex && raftlog.GetHistory(proven.Term) == raftlog.GetHistory(last.Term)
+}
+
+// isUnverifiedBaseBefore reports whether the verified blocks of a state, whose log's base has an unverified term, are
+// known to end before proven. That term may be of a restore's history, and so says little about those blocks.
+func (r *Recovery) isUnverifiedBaseBefore(proven raftlog.Position) bool {
+	baseIndex, verifiedTerm := r.log.GetBaseIndex(), r.lifecycle.GetTermSpans().FindLastVerifiedTerm()
+	if verifiedTerm == 0 {
+		return proven.Index > baseIndex && raftlog.GetHistory(proven.Term) == raftlog.GetHistory(r.log.GetTerm(baseIndex))
+	}
+	return proven.Index > baseIndex && verifiedTerm <= proven.Term
 }
 
 // abandonForSurvivor restarts the recovery on an empty disk that counts as a copy while the poll has a log of term.
 func (r *Recovery) abandonForSurvivor(term uint64) {
-	r.env.Logger().Warn("setting the data aside, because it continues copies, and another replica's disk has later blocks",
+	r.env.Logger().Warn("setting the data aside, because it was rolled back, and another replica's disk has later blocks",
 		"ledger", r.group.Ledger, "last_index", r.log.GetLast().Index)
 	r.restartIncarnation(r.isDiskReset, func() {
 		eventloop.CheckError(r.config.Disk.MarkCopy())

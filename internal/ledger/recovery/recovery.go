@@ -57,6 +57,8 @@ type Lifecycle struct {
 	JoinRaft    func(term, vote uint64)
 	// GetIncarnations returns the last restore that the machine has applied, and the last that it knows of.
 	GetIncarnations func() (applied, known ir.Incarnation)
+	// GetTermSpans returns the spans of the applied blocks.
+	GetTermSpans func() raftlog.TermSpans
 	// HandlePoll follows each repeat of a poll that has not ended.
 	HandlePoll func()
 }
@@ -140,10 +142,7 @@ func (r *Recovery) ReceiveFrame(peer *group.Member, kind byte, reader *wire.Read
 		}
 	case group.FrameProvenPosition:
 		if isForThisIncarnation && !r.node.IsJoined() {
-			var proven raftlog.Position
-			if proven, known.serviceTerm, err = r.proof.ReceiveProvenPosition(reader); err == nil && r.hidesLaterBlocks(proven) {
-				r.abandonForSurvivor(proven.Term)
-			}
+			err = r.receiveProvenPosition(peer, reader)
 		}
 	case group.FrameKnownRestore:
 		known.restoreTerm = reader.Bounded(raftlog.MaxValue)
