@@ -75,9 +75,10 @@ func (r *restoreRun) mayFinishWith(target *Target, status *netdir.ReplicaStatus)
 
 // hasOtherFile reports whether the replica with status waits for the target's restore on a disk from another file.
 func (r *restoreRun) hasOtherFile(target *Target, status *netdir.ReplicaStatus) bool {
-	hasStarted := status.Incarnation >= r.current.GetLedger(target.Backup.LedgerID).Incarnation && !status.AwaitsRestore
+	incarnation := r.current.GetLedger(target.Backup.LedgerID).Incarnation
+	hasStarted := status.Incarnation >= incarnation && !status.AwaitsRestore
 	return !hasStarted && slices.Contains(target.Remote, status.Name) &&
-		strings.HasPrefix(status.RestoreProgress, r.formatProgressPrefix(target)) &&
+		strings.HasPrefix(status.RestoreProgress, formatProgressPrefix(incarnation)) &&
 		status.RestoreProgress != r.formatProgress(target, phaseInstalled)
 }
 

@@ -102,7 +102,7 @@ func (r *Restore) Run(ctx context.Context) (*Result, error) {
 		run.readHeights(ctx)
 		return result, nil
 	}
-	isResumed := run.hasProgress(phaseSigned) && run.canResume(ctx)
+	isResumed := run.isSigned() && run.canResume(ctx)
 	if isResumed {
 		r.Rollout.Logf("The restore is signed already; continuing it.")
 		err = run.resumeRestore(ctx)
@@ -176,11 +176,27 @@ const (
 )
 
 func (r *restoreRun) formatProgress(target *Target, phase string) string {
-	return fmt.Sprintf("%s%s: %s", r.formatProgressPrefix(target), target.Backup.Checksum, phase)
+	return formatProgressRecord(r.current.GetLedger(target.Backup.LedgerID).Incarnation, target.Backup, phase)
 }
 
-func (r *restoreRun) formatProgressPrefix(target *Target) string {
-	return fmt.Sprintf("incarnation %d from ", r.current.GetLedger(target.Backup.LedgerID).Incarnation)
+func formatProgressRecord(incarnation ir.Incarnation, file *File, phase string) string {
+	return fmt.Sprintf("%s%s: %s", formatProgressPrefix(incarnation), file.Checksum, phase)
+}
+
+func formatProgressPrefix(incarnation ir.Incarnation) string {
+	return fmt.Sprintf("incarnation %d from ", incarnation)
+}
+
+// isSigned is hasProgress for phaseSigned. It also accepts the record of an incarnation that rollout.FinishRestores skips,
+// which a call leaves if it is interrupted after that.
+func (r *restoreRun) isSigned() bool {
+	return !slices.ContainsFunc(r.targets, func(target *Target) bool {
+		file := target.Backup
+		progress, previous := r.directory.LoadRestoreProgress(file.Ledger), r.current.GetLedger(file.LedgerID).Incarnation-1
+		isSkipped := progress == formatProgressRecord(previous, file, phaseSigned) &&
+			netdir.CanStartWithoutPermit(r.current, file.LedgerID, previous)
+		return !isSkipped && progress != r.formatProgress(target, phaseSigned)
+	})
 }
 
 // canResume is false once no signed restore can be finished. `hopgate ledger finish-restore` may have spent its permit,

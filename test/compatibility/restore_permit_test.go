@@ -129,6 +129,24 @@ func TestRestoreFromAFileWorksBesideALedgerOfTheEarlierRelease(t *testing.T) {
 	requireNextID(t, network, "b/a/inbox/20000000000001")
 }
 
+func TestRestoreThatWasInterruptedAfterASkippedIncarnationIsRepeated(t *testing.T) {
+	previous := getReleaseBinary(t, "635ed7f")
+	t.Parallel()
+	network, current := startEarlierPair(t, previous)
+	network.Executable = current
+	network.MustRun("restart", "--rolling", "b")
+	path := filepath.Join(t.TempDir(), "b.backup")
+	network.MustRun("backup", "--ledger", "b", "--output", path)
+	network.MustRun("down", "b")
+	restore := []string{"ledger", "restore", "b", "--from", path, "--discard-disks"}
+	network.MustRun(restore...)
+	// The command's last action replaces this record.
+	interrupted := strings.NewReplacer("incarnation 2", "incarnation 1", "finished", "signed").Replace(network.Directory.LoadRestoreProgress("b"))
+	network.RequireNoError(network.Directory.SaveRestoreProgress("b", interrupted))
+	network.MustRun(restore...)
+	requireNextID(t, network, "b/a/inbox/20000000000001")
+}
+
 // No ledger could sign a replacement for the permit, so the restore must exclude 635ed7f.
 func TestEarlierReleaseCannotStartARestoreOfEveryLedger(t *testing.T) {
 	previous := getReleaseBinary(t, "635ed7f")
