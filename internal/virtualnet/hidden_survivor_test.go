@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/knownissue"
+	"github.com/fallowmere/hopgate/internal/ledger/raftlog"
 	"github.com/fallowmere/hopgate/internal/storage/storagetest"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -103,6 +104,27 @@ func TestVolumeSnapshotsThatHaveWaitedDoNotHideASurvivor(t *testing.T) {
 	n.requireRestoreWith(last)
 }
 
+func TestKnownIssueWaitingBlocksOfVolumeSnapshotsCountAsServed(t *testing.T) {
+	t.Parallel()
+	n := startPair(t, "committee")
+	n.exchangeMessages()
+	replicas := n.listReplicas(alpha)
+	snapshots := n.copyDisks(replicas...)
+	n.waitForExecution(n.saveMessage(alpha, "lost"))
+	n.powerOff(n.listRelayers())
+	n.World.RunFor(time.Second)
+	status := n.GetReplica(n.GetLeader(alpha)).GetStatus()
+	backupState := &raftlog.StoredState{Applied: raftlog.Applied{Height: status.AppliedHeight, Time: status.AppliedTime}}
+	n.restartFrom(snapshots)
+	n.World.RunFor(time.Minute)
+	n.closeReplicas(replicas)
+	disk := n.Disks[replicas[0]]
+	comparison, err := raftlog.CompareDisk(disk.Log(), disk.State(), backupState)
+	n.requireNoError(err)
+	knownissue.Expect(t, comparison.ServiceTime > backupState.Time,
+		"a volume snapshot that has not served counts as having a later block than a newer backup")
+}
+
 // requireRestoreWith restores alpha, whose replicas are down, and checks that last is its last message.
 func (n *pair) requireRestoreWith(last ir.MessageID) {
 	n.t.Helper()
@@ -110,7 +132,6 @@ func (n *pair) requireRestoreWith(last ir.MessageID) {
 	for _, name := range n.listReplicas(alpha) {
 		n.SetRegistry(name, n.current)
 	}
-	n.lacksPermit = false
 	n.startAll(n.listReplicas(alpha))
 	n.startAll(n.listRelayers())
 	last.Sequence++

@@ -74,6 +74,7 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [A restore from a file was refused or hung in three cases](restore-cannot-be-finished-or-repeated.md) | `TestLedgerThatIsBeingRetiredIsRestored` |
 | [A restore dropped a confirmed block of a surviving disk](restore-drops-block-of-surviving-disk.md) | `TestFramesAndSignaturesPerBlock` |
 | [A restore kept disks that were older than its backup](restore-keeps-disks-older-than-backup.md) | `TestRestoreReplacesOlderDisksThatHaveHadAnElection` |
+| [An interrupted restore could not be repeated after it had skipped an incarnation](restore-interrupted-after-skipped-incarnation.md) | `TestRestoreThatWasInterruptedAfterASkippedIncarnationIsRepeated` |
 | [A slow backup filled one disk after another](slow-backup-fills-replica-disks.md) | `TestStreamThatWouldFillTheDiskIsRevoked` |
 | [Copies that had run won the election against a newer surviving disk](started-copies-hide-survivor.md) | `TestCopiesThatHaveRunDoNotHideASurvivor` |
 | [A torn write of the log's last page could destroy synced records](torn-page-loses-synced-records.md) | `TestWriteThatDestroysItsPagesLosesNoSyncedRecord` |
