@@ -3,9 +3,11 @@ package client
 import (
 	"context"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 // BackdatePolls makes the client's revision polls older by age.
@@ -16,6 +18,19 @@ func (c *Client) BackdatePolls(age time.Duration) {
 		poll.startedAt = poll.startedAt.Add(-age)
 		c.polls[ledger] = poll
 	}
+}
+
+// ReviseLedger installs a copy of the registry in which change has edited the ledger called name.
+// An edit in place would race with the goroutines of a client that has been used.
+func (c *Client) ReviseLedger(name string, change func(*registry.Ledger)) error {
+	records := *c.Registry().Records()
+	records.Ledgers = slices.Clone(records.Ledgers)
+	change(&records.Ledgers[slices.IndexFunc(records.Ledgers, func(ledger registry.Ledger) bool { return ledger.Name == name })])
+	next, err := registry.New(&registry.Manifest{Version: registry.Version, Network: c.Registry().Network(), Records: records})
+	if err == nil {
+		c.registry.Store(next)
+	}
+	return err
 }
 
 // WaitForRecoveries returns once no channel has a recovery.

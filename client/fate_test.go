@@ -11,6 +11,7 @@ import (
 
 	"github.com/fallowmere/hopgate/client"
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 func getFirstPayload(transaction *ir.ClientTransaction) string {
@@ -92,7 +93,7 @@ func TestKeyedRepeatIgnoresALoweredPayloadLimit(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		sdk.Registry().GetLedgerByName("A").Limits.PayloadBytes = 1000
+		mustSucceed(t, sdk.ReviseLedger("A", func(ledger *registry.Ledger) { ledger.Limits.PayloadBytes = 1000 }))
 		if repeated, err := sdk.Send(t.Context(), "A", message); repeated != first || err != nil {
 			t.Errorf("the repeat returned %v and %v, expected %v", repeated, err, first)
 		}

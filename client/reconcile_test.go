@@ -14,6 +14,7 @@ import (
 	"github.com/fallowmere/hopgate/client"
 	"github.com/fallowmere/hopgate/ir"
 	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 func reconcileChannels(ctx context.Context, sdk *client.Client) error {
@@ -171,7 +172,7 @@ func TestRepeatedReconciliationKeepsALaterStopAfterAFailedRefresh(t *testing.T) 
 		mustSucceed(t, reconcileChannels(t.Context(), sdk))
 		producer := newProducer(t, sdk, client.ProducerOptions{})
 		expectNoEffect(t, <-startOrderedSend(t, producer, "m1"), ir.CodePaused)
-		sdk.Registry().GetLedgerByName("A").Incarnation = 1
+		mustSucceed(t, sdk.ReviseLedger("A", func(ledger *registry.Ledger) { ledger.Incarnation = 1 }))
 		mustSucceed(t, reconcileChannels(t.Context(), sdk))
 		expectNoEffect(t, producer.Send(t.Context(), newOrderedMessage("m2", ""), func(ir.MessageID, error) {}), ir.CodePaused)
 	})

@@ -81,3 +81,4 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [A requeued transaction let a producer skip ordered messages](requeued-transaction-skips-ordered-messages.md) | `TestProducerKeepsOrderUnderSeededFaults` |
 | ["Retry later" was stored under a key for 24 hours](transient-refusal-stays-under-its-key.md) | `TestRateLimitOfTheSourceLeavesTheKeyOfASingleSendUnused` |
 | [A worker's lease did not run while its machine was suspended](lease-ignores-suspension.md) | `TestWorkerHandlesNoEntryAfterASuspensionBeyondItsLease` |
+| [A test edits the registry of a running client](test-edits-the-registry-of-a-running-client.md) | `TestRepeatedReconciliationKeepsALaterStopAfterAFailedRefresh` |
