@@ -71,14 +71,14 @@ func (e *replicaError) isRateLimitWait() bool {
 }
 
 func decodeError(detail *hopgatev1.Error) *replicaError {
-	return &replicaError{
-		cause: &ir.Error{
-			Code: ir.Code(detail.Code), Hop: int(detail.Hop), Detail: detail.Detail,
-			RetryAfter: ir.Duration(detail.RetryAfterMs), RetryRate: detail.RetryRate,
-		},
-		leader:   detail.Leader,
-		answered: true,
+	cause := &ir.Error{
+		Code: ir.Code(detail.Code), Hop: int(detail.Hop), Detail: detail.Detail,
+		RetryAfter: ir.Duration(detail.RetryAfterMs), RetryRate: detail.RetryRate,
 	}
+	if len(detail.RetryDestinations) > 0 {
+		cause.RetryScope = &ir.RetryScope{Queue: detail.RetryQueue, Destinations: detail.RetryDestinations}
+	}
+	return &replicaError{cause: cause, leader: detail.Leader, answered: true}
 }
 
 // convertError classifies the error of an RPC to replica.

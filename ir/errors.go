@@ -74,6 +74,16 @@ type Error struct {
 	// number of such operations per second that it then expects to admit from the client. No block stores them.
 	RetryAfter Duration `json:"retry_after_ms,omitempty"`
 	RetryRate  uint32   `json:"retry_rate,omitempty"`
+	// RetryScope, unless nil, limits the wait to some of the transaction's sends.
+	RetryScope *RetryScope `json:"retry_scope,omitempty"`
+}
+
+// RetryScope names the sends for which a transaction was refused. The ledger may admit the other operations at once.
+type RetryScope struct {
+	// Queue describes the queue ahead. Refusals with equal values share one limit.
+	Queue string `json:"queue"`
+	// Destinations has the names of the destinations of the transaction's sends that would cross Queue.
+	Destinations []string `json:"destinations"`
 }
 
 // Errorf returns an Error with a formatted detail.

@@ -60,10 +60,14 @@ func convertError(err *ir.Error, leader string) *hopgatev1.Error {
 	if err.Code != ir.CodeNotLeader {
 		leader = ""
 	}
-	return &hopgatev1.Error{
+	converted := &hopgatev1.Error{
 		Code: string(err.Code), Hop: uint32(err.Hop), Detail: truncateDetail(err.Detail), Leader: leader,
 		RetryAfterMs: uint32(min(err.RetryAfter, ir.Hour)), RetryRate: err.RetryRate,
 	}
+	if scope := err.RetryScope; scope != nil {
+		converted.RetryQueue, converted.RetryDestinations = scope.Queue, scope.Destinations
+	}
+	return converted
 }
 
 func toRPCError(err *ir.Error) error { return toRedirectingError(err, "") }

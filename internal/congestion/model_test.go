@@ -55,8 +55,6 @@ type modelClient struct {
 	getRate func(second float64) float64
 	// fractions has the part of its cost that enters each queue of the model.
 	fractions map[Queue]float64
-	// limitedFraction is the part of its transactions that the model carries.
-	limitedFraction float64
 	// server is the index of the server that carries its cost.
 	server int
 
@@ -143,7 +141,7 @@ func (m *model) addSource(reach ir.Duration) *modelSource {
 func (m *model) addClient(source *modelSource, server *modelServer, getRate func(float64) float64) *modelClient {
 	client := &modelClient{
 		name: string(rune('a' + len(source.clients))), getRate: getRate, server: slices.Index(m.servers, server),
-		fractions: map[Queue]float64{server.queues[0]: 1}, limitedFraction: 1,
+		fractions: map[Queue]float64{server.queues[0]: 1},
 	}
 	for rank := range min(len(server.queues)-1, 11) {
 		client.fractions[server.queues[1+m.random.IntN(len(server.queues)-1)]] = 1 / float64(rank+1)
@@ -206,14 +204,14 @@ func (m *model) submitTransaction(source *modelSource, client *modelClient, now 
 	for queue, fraction := range client.fractions {
 		loads = append(loads, Load{Queue: queue, Cost: fraction * cost, Reach: source.reach})
 	}
-	if refusal := source.table.Check(client.name, loads, cost/client.limitedFraction, now); refusal != nil {
+	if refusal := source.table.Check(client.name, loads, now); refusal != nil {
 		if p := client.producer; p != nil {
 			p.backlog, p.rate, p.resumeAt = p.backlog+cost, refusal.Rate/refusal.Cost*cost, now.Add(refusal.RetryAfter)
 		}
 		client.refused = append(client.refused, point{now, cost})
 		return
 	}
-	source.table.RecordAdmission(cost/client.limitedFraction, now)
+	source.table.RecordAdmission(cost, now)
 	source.table.Charge(client.name, loads, now)
 	client.admitted = append(client.admitted, point{now, cost})
 	entry := modelEntry{admittedAt: now, arrivesAt: now.Add(source.reach), cost: cost, source: source, client: client}

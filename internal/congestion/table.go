@@ -19,9 +19,6 @@ const (
 	// A common delay is an overload once it has lasted for minCommonDuration, without a gap of quietTimeout. A stall of a
 	// shared machine ends sooner.
 	minCommonDuration = 2 * ir.Second
-	// A transaction passes if limited queues carry less than minLimitedFraction of it and are at most maxToleratedDelay late.
-	// A refusal would delay far more messages than those queues do.
-	minLimitedFraction, maxToleratedDelay = 0.25, 6 * ir.Second
 	// minCauseFraction is the part of an apply delay from which the commit delay explains it.
 	minCauseFraction = 7.0 / 8
 	// rateLimitFraction leaves a part of a link's rate_limit to acknowledgements and resends.
@@ -158,20 +155,11 @@ func (t *Table) findLimiter(load Load, now ir.Time) *limiter {
 	return t.limiters[load.Queue]
 }
 
-// Check returns the longest wait of client for any of loads, or nil. totalCost is that of the whole transaction.
-func (t *Table) Check(client string, loads []Load, totalCost float64, now ir.Time) (refusal *Refusal) {
-	var limitedCost float64
-	for _, load := range loads {
-		if l := t.limiters[load.Queue]; l != nil && l.rate > 0 && !l.isFixed {
-			limitedCost += load.Cost
-		}
-	}
+// Check returns the longest wait of client for any of loads, or nil.
+func (t *Table) Check(client string, loads []Load, now ir.Time) (refusal *Refusal) {
 	for _, load := range loads {
 		l := t.findLimiter(load, now)
 		if l == nil || l.rate == 0 {
-			continue
-		}
-		if !l.isFixed && limitedCost < minLimitedFraction*totalCost && l.hint.Delay <= maxToleratedDelay {
 			continue
 		}
 		wait, rate := l.debts.getWait(client, l.rate, now)

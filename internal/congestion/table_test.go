@@ -139,16 +139,6 @@ func TestIndependentQueuesHaveIndependentLimits(t *testing.T) {
 	}
 }
 
-func TestQueueOfAFewMessagesDelaysTheOthersOnlyIfItIsVeryLate(t *testing.T) {
-	m := newModel(1)
-	client := m.addClient(m.addSource(500), m.addServer(1, newConstant(400)), newConstant(500))
-	client.limitedFraction = 0.1
-	m.run(90 * ir.Second)
-	expectAtLeast(t, "the first refusal", getSecond(client.refused[0].time), 20)
-	_, p99 := m.measureService(client, 0, 90)
-	expectAtMost(t, "the p99 wait", p99, 8)
-}
-
 func TestShortQueueAfterAnOutageSetsNoLimit(t *testing.T) {
 	for hasOutage, expectsRefusal := range map[bool]bool{false: true, true: false} {
 		m := newModel(1)
@@ -186,7 +176,7 @@ func runCPUOverload(queue Queue, maxDelay, overloadDuration ir.Duration) (table 
 			table.Advance(now)
 		}
 		loads := []Load{{Queue: queue, Cost: offeredCost, Reach: 500}}
-		if admitted.addCost(0, now); table.Check("client", loads, offeredCost, now) == nil {
+		if admitted.addCost(0, now); table.Check("client", loads, now) == nil {
 			table.Charge("client", loads, now)
 			admitted.addCost(offeredCost, now)
 		}
@@ -236,7 +226,7 @@ func TestCommonDelayLimitsALateLedgerWithoutEvidenceOfGrowth(t *testing.T) {
 				table.SetHints(1, []Hint{{test.queue, now, min(elapsed, test.maxDelay), true, Arrivals{Rate: 4000, Share: 500}}}, now)
 				table.Advance(now)
 			}
-			if table.Check("client", loads, 100, now) != nil {
+			if table.Check("client", loads, now) != nil {
 				isRefused = true
 			} else {
 				table.Charge("client", loads, now)
@@ -258,22 +248,9 @@ func TestLateCommitIsNotNamedAsALateApply(t *testing.T) {
 		table.limiters[apply].rate = 100
 		loads := []Load{{Queue: apply, Cost: 1000}}
 		table.Charge("client", loads, now)
-		refusal, statuses := table.Check("client", loads, 1000, now), table.ListQueues(now)
+		refusal, statuses := table.Check("client", loads, now), table.ListQueues(now)
 		if refusal == nil || refusal.Queue != expected || len(statuses) != 1 || statuses[0] != (Status{Queue: expected, Delay: 2000, Rate: 100}) {
 			t.Errorf("a commit delay of %d ms gives the refusal %+v and the queues %+v, expected only %+v", commitDelay, refusal, statuses, expected)
 		}
-	}
-}
-
-func TestExemptTransactionKeepsItsClientsDebt(t *testing.T) {
-	queue, table := Queue{Kind: KindCommit, Ledger: 1}, &Table{}
-	table.openLimiter(queue, modelStart).rate = 100
-	large := []Load{{Queue: queue, Cost: 1000}}
-	table.Charge("client", large, modelStart)
-	if refusal := table.Check("client", []Load{{Queue: queue, Cost: 1}}, 20, modelStart); refusal != nil {
-		t.Fatalf("a transaction with 5%% of its cost on the queue gets %+v, expected no refusal", refusal)
-	}
-	if table.Check("client", large, 1000, modelStart) == nil {
-		t.Error("a client that is 10 s ahead of the limit is admitted after an exempt transaction, expected a refusal")
 	}
 }

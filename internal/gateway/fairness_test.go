@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/fallowmere/hopgate/app"
@@ -36,6 +37,24 @@ func (f *fixture) expectOnlyHeavyClientIsDelayed(heavy ir.Operation, send *ir.Se
 	expectCode(f.t, refusal, ir.CodeRateLimited)
 	expectEqual(f.t, "whether the refusal has a time to retry and a rate", refusal.RetryAfter > 0 && refusal.RetryRate > 0, true)
 	expectEqual(f.t, "the other client's verdict", f.sendWithTimeout(*send, f.getPromptTimeout(send)), ir.VerdictExecuted)
+}
+
+func TestRefusalNamesOnlyTheDestinationsThatCrossItsQueue(t *testing.T) {
+	t.Parallel()
+	f := newBudgetFixture(t, 1)
+	f.reviseLink("beta", "gamma", func(link *registry.Link) { link.RateLimit = 50 })
+	f.sendHeavy(250, newSizedSend(gamma, 0))
+	submitSends := func(destinations ...ir.LedgerID) *ir.Error {
+		transaction := ir.ClientTransaction{Sender: heavyClient, Producer: f.alpha.NewProducer(), Sequence: 1, IsScoped: true}
+		for _, destination := range destinations {
+			transaction.Operations = append(transaction.Operations, newSizedSend(destination, 0))
+		}
+		return f.alpha.Submit(f.alpha.Sign(transaction), nil)
+	}
+	refusal := submitSends(hub, gamma, beta, gamma)
+	expectCode(t, refusal, ir.CodeRateLimited)
+	expectEqual(t, "the refusal's destinations", strings.Join(refusal.RetryScope.Destinations, ","), "gamma")
+	expectCode(t, submitSends(hub, beta), "")
 }
 
 func TestBacklogOnARateLimitedLinkLeavesTimeForAnotherClient(t *testing.T) {

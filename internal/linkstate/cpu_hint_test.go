@@ -59,7 +59,7 @@ func TestSourceLimitsAllSendsOnlyOnSaturatedMachinesWithACommonDelay(t *testing.
 			}
 			gateway.limits.SetHints(alpha, s.appendCPUHint(nil), s.now)
 			gateway.limits.Advance(s.now)
-			if gateway.limits.Check("client", []congestion.Load{load}, load.Cost, s.now) != nil {
+			if gateway.limits.Check("client", []congestion.Load{load}, s.now) != nil {
 				isRefused = true
 			} else {
 				gateway.limits.Charge("client", []congestion.Load{load}, s.now)

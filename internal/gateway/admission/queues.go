@@ -99,8 +99,12 @@ func (c *Controller) admitLoads(transaction *ir.ClientTransaction, now ir.Time) 
 		}
 	}
 	loads := c.listLoads(paths)
-	if refusal := view.limits.Check(client, c.listRefusableLoads(loads, transaction), paths.getCost(), now); refusal != nil {
-		return c.describeRefusal(refusal, transaction)
+	if refusal := view.limits.Check(client, c.listRefusableLoads(loads, transaction), now); refusal != nil {
+		err := c.describeRefusal(refusal, transaction)
+		if !hasCall {
+			err.RetryScope = c.findRetryScope(refusal.Queue, paths)
+		}
+		return err
 	}
 	view.limits.RecordAdmission(paths.getCost(), now)
 	if view.limits.Charge(client, loads, now); len(loads) > 0 || hasCall {
@@ -214,6 +218,24 @@ func (c *Controller) describeRefusal(refusal *congestion.Refusal, transaction *i
 	err.RetryAfter = refusal.RetryAfter
 	err.RetryRate = uint32(min(math.Ceil(refusal.Rate/refusal.Cost*float64(len(transaction.Operations))), math.MaxUint32))
 	return err
+}
+
+// findRetryScope returns the destinations of the paths that cross queue, or nil if every path from this ledger does.
+func (c *Controller) findRetryScope(queue congestion.Queue, paths pathLoads) *ir.RetryScope {
+	if queue.Ledger == c.parts.Block.LedgerID && queue.Link == 0 {
+		return nil
+	}
+	current := c.parts.Block.Registry
+	scope := &ir.RetryScope{Queue: queue.Format(current)}
+	isQueue := func(load congestion.Load) bool { return load.Queue == queue }
+	for _, load := range paths.loads {
+		if slices.ContainsFunc(c.listLoads(pathLoads{loads: []pathLoad{load}}), isQueue) {
+			if last := current.GetProfile(load.path[load.path.Len()-1]); last != nil && !slices.Contains(scope.Destinations, last.To.Name) {
+				scope.Destinations = append(scope.Destinations, last.To.Name)
+			}
+		}
+	}
+	return scope
 }
 
 // meterCost counts an arrival at this ledger that leaves over next, which may be 0.

@@ -9,7 +9,7 @@ Charging it always is the plain account: the debt of exempt traffic is what it h
 
 **Fix.** The debt stays.
 
-**Test.** `TestExemptTransactionKeepsItsClientsDebt` failed without the fix. The tester's script has a ratio of 1.2 (1,100 against 937; one run). Its light client had a median overhead of 8.2 s in that run, on a machine with a load of 80,
+**Test.** `TestExemptTransactionKeepsItsClientsDebt` failed without the fix, and was deleted together with the exemption. The tester's script has a ratio of 1.2 (1,100 against 937; one run). Its light client had a median overhead of 8.2 s in that run, on a machine with a load of 80,
 against 2.0 s in the tester's control on a quiet one. That was not examined.
 
 **Cost.** A client whose exempt traffic exceeded the limit waits for that excess at its next transaction that is not exempt.

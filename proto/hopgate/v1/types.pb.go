@@ -34,9 +34,13 @@ type Error struct {
 	// With the code overloaded or rate_limited, unless 0: the time before which the same transaction is refused again.
 	RetryAfterMs uint32 `protobuf:"varint,5,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// With retry_after_ms: how many operations like this transaction's the ledger expects to admit per second from the client.
-	RetryRate     uint32 `protobuf:"varint,6,opt,name=retry_rate,json=retryRate,proto3" json:"retry_rate,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RetryRate uint32 `protobuf:"varint,6,opt,name=retry_rate,json=retryRate,proto3" json:"retry_rate,omitempty"`
+	// With retry_after_ms: the queue ahead, unless every operation must wait. Refusals with equal values share one limit.
+	RetryQueue string `protobuf:"bytes,7,opt,name=retry_queue,json=retryQueue,proto3" json:"retry_queue,omitempty"`
+	// The destinations of the transaction's sends that would cross retry_queue. The ledger may admit the other sends at once.
+	RetryDestinations []string `protobuf:"bytes,8,rep,name=retry_destinations,json=retryDestinations,proto3" json:"retry_destinations,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -109,6 +113,20 @@ func (x *Error) GetRetryRate() uint32 {
 		return x.RetryRate
 	}
 	return 0
+}
+
+func (x *Error) GetRetryQueue() string {
+	if x != nil {
+		return x.RetryQueue
+	}
+	return ""
+}
+
+func (x *Error) GetRetryDestinations() []string {
+	if x != nil {
+		return x.RetryDestinations
+	}
+	return nil
 }
 
 // Link is one direction of a link.
@@ -1933,7 +1951,7 @@ var File_hopgate_v1_types_proto protoreflect.FileDescriptor
 const file_hopgate_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"\x16hopgate/v1/types.proto\x12\n" +
-	"hopgate.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa2\x01\n" +
+	"hopgate.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf2\x01\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x10\n" +
 	"\x03hop\x18\x02 \x01(\rR\x03hop\x12\x16\n" +
@@ -1941,7 +1959,10 @@ const file_hopgate_v1_types_proto_rawDesc = "" +
 	"\x06leader\x18\x04 \x01(\tR\x06leader\x12$\n" +
 	"\x0eretry_after_ms\x18\x05 \x01(\rR\fretryAfterMs\x12\x1d\n" +
 	"\n" +
-	"retry_rate\x18\x06 \x01(\rR\tretryRate\"v\n" +
+	"retry_rate\x18\x06 \x01(\rR\tretryRate\x12\x1f\n" +
+	"\vretry_queue\x18\a \x01(\tR\n" +
+	"retryQueue\x12-\n" +
+	"\x12retry_destinations\x18\b \x03(\tR\x11retryDestinations\"v\n" +
 	"\x04Link\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
