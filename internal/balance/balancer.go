@@ -1,6 +1,9 @@
 package balance
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// A cause must last for minPersistence plus a random part of its spread. A move shows in the reports after
@@ -9,6 +12,13 @@ const (
 	slowSpread      = 2 * time.Second
 	saturatedSpread = 7 * time.Second
 	busySpread      = 20 * time.Second
+	// A late holder moves after minLatePersistence plus a random part of lateSpread, if it has had a cause for
+	// minLateCausePersistence. One stall counts as at most maxLateObservationGap.
+	minLatePersistence, lateSpread                 = 800 * time.Millisecond, 300 * time.Millisecond
+	minLateCausePersistence, maxLateObservationGap = 300 * time.Millisecond, 400 * time.Millisecond
+	// For a saturated CPU, that needs a target below maxClearPressure. Among machines that are all nearly full, such quick
+	// moves would follow the noise. From a Report.WorkDelay of severeWorkDelay on, maxSeverePressure applies.
+	maxClearPressure, maxSeverePressure, severeWorkDelay = 0.6, 0.8, 250 * time.Millisecond
 	// maxObservationGap bounds the time that one observation counts for.
 	maxObservationGap = time.Second
 	// A role makes freeMoveCount moves without delay, and then one per moveInterval. That bounds the harm of load
@@ -38,27 +48,38 @@ type Balancer struct {
 	// anyCause includes the time of the others. Each cause needs its own wait: with a shared one, all roles of a busy
 	// machine would be due at the moment at which it saturates.
 	anyCause, saturatedCause, stolenCause, slowCause persistence
+	// lateness is that of Report.IsLate. It starts before the reports show a cause.
+	lateness persistence
 	// spreadFraction is drawn once for each period in which a cause lasts.
 	spreadFraction float64
 	// movesExpireAt advances by moveInterval with each move.
 	movesExpireAt time.Duration
 }
 
-func (b *Balancer) restartWaits(now time.Duration) {
+// RestartWaits follows a change of the holder that was no decision of a Balancer.
+func (b *Balancer) RestartWaits(now time.Duration) {
 	restarted := persistence{observedAt: now}
-	b.anyCause, b.saturatedCause, b.stolenCause, b.slowCause = restarted, restarted, restarted, restarted
+	b.anyCause, b.saturatedCause, b.stolenCause, b.slowCause, b.lateness = restarted, restarted, restarted, restarted, restarted
 }
 
-// RecordMove counts a move of the role, whoever made it, against the limit of their rate.
+// RecordMove counts a move that any holder's Balancer has decided against the limit of their rate.
 func (b *Balancer) RecordMove(now time.Duration) {
-	b.restartWaits(now)
+	b.RestartWaits(now)
 	b.movesExpireAt = min(max(b.movesExpireAt, now)+moveInterval, now+freeMoveCount*moveInterval)
+}
+
+// GetFreeMoveCount returns the number of moves that the limit of their rate allows at now.
+func (b *Balancer) GetFreeMoveCount(now time.Duration) int {
+	return min(int((now+freeMoveCount*moveInterval-b.movesExpireAt)/moveInterval), freeMoveCount)
 }
 
 // Decide returns the ID of the candidate to which the role should move now, unless the cause is CauseNone.
 // The holder calls it at least once a second, and calls RecordMove if it acts.
 func (b *Balancer) Decide(holder *Report, candidates []Candidate, now time.Duration, random Random) (int, Cause) {
 	id, cause := ChooseTarget(holder, candidates, random)
+	if cause == CauseBusy && !holder.IsLate() { // The move would delay more messages than the machine does.
+		cause = CauseNone
+	}
 	if cause != CauseNone && b.anyCause.duration == 0 {
 		b.spreadFraction = random.Float64()
 	}
@@ -69,11 +90,24 @@ func (b *Balancer) Decide(holder *Report, candidates []Candidate, now time.Durat
 	isDue = b.saturatedCause.addObservation(cause == CauseSaturated, getThreshold(saturatedSpread), now) || isDue
 	isDue = b.stolenCause.addObservation(cause == CauseStolen, getThreshold(slowSpread), now) || isDue
 	isSlow := b.slowCause.addObservation(cause == CauseSlow, getThreshold(slowSpread), now)
-	// A busy holder leaves one of the free moves, so that the role can still leave a slow machine.
-	freeCount := (now + freeMoveCount*moveInterval - b.movesExpireAt) / moveInterval
-	if isSlow && freeCount > 0 || isDue && freeCount > 1 {
-		b.restartWaits(now)
+	b.lateness.observedAt = max(b.lateness.observedAt, now-maxLateObservationGap)
+	isLate := b.lateness.addObservation(holder.IsLate(), minLatePersistence+time.Duration(b.spreadFraction*float64(lateSpread)), now) &&
+		b.anyCause.duration >= minLateCausePersistence && isClearGain(holder, cause, id, candidates)
+	// A holder that is on time leaves one of the free moves, so that the role can still leave a slow machine.
+	if freeCount := b.GetFreeMoveCount(now); (isSlow || isLate) && freeCount > 0 || isDue && freeCount > 1 {
+		b.RestartWaits(now)
 		return id, cause
 	}
 	return 0, CauseNone
+}
+
+// isClearGain reports whether a move for cause to the candidate with id needs no long observation.
+func isClearGain(holder *Report, cause Cause, id int, candidates []Candidate) bool {
+	maxPressure := maxClearPressure
+	if holder.WorkDelay >= severeWorkDelay {
+		maxPressure = maxSeverePressure
+	}
+	return cause == CauseSlow || cause == CauseStolen || cause == CauseSaturated && slices.ContainsFunc(candidates, func(c Candidate) bool {
+		return c.ID == id && c.getPressure(max(c.Utilization, c.MeanUtilization), 0) < maxPressure
+	})
 }

@@ -186,6 +186,45 @@ func TestHolderThatFillsItsOwnMachineMovesOnlyToALargerOne(t *testing.T) {
 	}
 }
 
+func TestSaturatedHolderMovesToLessOtherLoad(t *testing.T) {
+	holder := Report{Load: actor.Load{Cores: 2, Utilization: 1, OwnCores: 1.25, RunQueueRatio: 1}, MeanUtilization: 1}
+	for utilization, expected := range map[float64]Cause{0.4: CauseSaturated, 0.7: CauseNone} {
+		follower := Report{Load: actor.Load{Cores: 2, Utilization: utilization, OwnCores: 0.35, RunQueueRatio: 0.5}}
+		candidate := Candidate{Report: follower, Cost: EstimateCost(holder.OwnCores - follower.OwnCores)}
+		if _, cause := ChooseTarget(&holder, []Candidate{candidate}, rand.New(rand.NewPCG(1, 0))); cause != expected {
+			t.Errorf("with a follower at a utilization of %.1f the cause is %q, expected %q", utilization, cause, expected)
+		}
+	}
+}
+
+func TestCandidatesThatOutpaceEachOtherAreComparedWithTheHolder(t *testing.T) {
+	holder := Report{Load: actor.Load{Cores: 2, Utilization: 1, RunQueueRatio: 3}, NetworkDelay: 20 * time.Millisecond, LocalDelay: 50 * time.Millisecond}
+	light := actor.Load{Cores: 2, Utilization: 0.4}
+	candidates := []Candidate{{Report: Report{Load: light, NetworkDelay: 40 * time.Millisecond}}, {Report: Report{Load: light, LocalDelay: 150 * time.Millisecond}}}
+	if _, cause := ChooseTarget(&holder, candidates, rand.New(rand.NewPCG(1, 0))); cause != CauseSaturated {
+		t.Errorf("the cause is %q, expected %q", cause, CauseSaturated)
+	}
+}
+
+func TestLateHolderMovesQuicklyOnlyForAClearGain(t *testing.T) {
+	for _, test := range []struct {
+		workDelay         time.Duration
+		targetUtilization float64
+		expected          bool
+	}{{0, 0.5, false}, {MinLateDelay, 0.5, true}, {MinLateDelay, 0.7, false}, {severeWorkDelay, 0.7, true}, {severeWorkDelay, 0.85, false}} {
+		var balancer Balancer
+		holder := Report{Load: actor.Load{Cores: 1, Utilization: 1, RunQueueRatio: 3}, MeanUtilization: 0.6, WorkDelay: test.workDelay}
+		candidates := []Candidate{{Report: Report{Load: actor.Load{Cores: 1, Utilization: test.targetUtilization}}}}
+		random, cause := rand.New(rand.NewPCG(1, 0)), CauseNone
+		for now := tickInterval; now <= 1200*time.Millisecond && cause == CauseNone; now += tickInterval {
+			_, cause = balancer.Decide(&holder, candidates, now, random)
+		}
+		if (cause != CauseNone) != test.expected {
+			t.Errorf("%+v: the cause within 1.2 s is %q", test, cause)
+		}
+	}
+}
+
 // The loads were measured on one-core machines with tunnels. Each of these moves saturated its target.
 func TestHubLeaderStaysUnlessItsTargetHasRoomForItsFrames(t *testing.T) {
 	for name, test := range map[string]struct {

@@ -103,13 +103,21 @@ func (c *cluster) runFor(duration time.Duration) (moveCount int, peakDemand floa
 
 func (c *cluster) decideMove(index int) (moveCount int) {
 	r := &c.roles[index]
+	holder := c.machines[r.holder].measured
+	holder.OwnCores = r.cost / overheadFactor
+	if holder.Utilization >= busyPressure { // That gives the most moves.
+		holder.WorkDelay = MinLateDelay
+	}
 	candidates := make([]Candidate, 0, memberCount)
 	for _, id := range r.machines {
+		report := c.machines[id].reported
+		if holder.IsLate() { // It asks at every tick.
+			report = c.machines[id].measured
+		}
 		if id != r.holder {
-			candidates = append(candidates, Candidate{Report: c.machines[id].reported, ID: id, Cost: r.cost})
+			candidates = append(candidates, Candidate{Report: report, ID: id, Cost: r.cost})
 		}
 	}
-	holder := c.machines[r.holder].measured
 	if index == 0 {
 		holder.LocalDelay += c.followingDelay
 	}

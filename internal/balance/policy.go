@@ -20,15 +20,12 @@ const (
 	saturatedPressure                                 = 0.9
 	// A move must leave the pressure of its target pressureMargin below that of its source before the move.
 	pressureMargin = 0.1
-	// A holder that has more than maxOwnFraction of its machine's CPU use would fill an equal machine too, because the
-	// rest is mostly the kernel's and a tunnel's work for it.
-	maxOwnFraction = 0.6
-	// For the only process of a host, maxSoleOwnFraction of the time that is not stolen suffices. A saturated machine's
-	// own frames cost it up to maxOwnStolenFraction.
+	// The only process of a host causes all of its load if it has maxSoleOwnFraction of the time that is not stolen. A
+	// saturated machine's own frames cost it up to maxOwnStolenFraction.
 	maxSoleOwnFraction, maxOwnStolenFraction = 0.35, 0.35
 	// A role costs its machine up to overheadFactor times its process's CPU time. The rest is interrupts, a tunnel and a
-	// hypervisor's work for its frames (journal/measurements/one-core-machines.md).
-	overheadFactor = 2.5
+	// hypervisor's work for its frames (journal/measurements/one-core-machines.md). A hub's frames cost maxOverheadCores.
+	overheadFactor, maxOverheadCores = 2.5, 0.5
 	// saturationDelay is the local delay that a saturated CPU explains.
 	saturationDelay = 800 * time.Millisecond
 	// minWeight is the weight of a target that the role would fill, if that is still better.
@@ -58,7 +55,9 @@ type Candidate struct {
 
 // EstimateCost returns the Candidate.Cost of a role that adds processCores to the CPU use of its process. It errs high,
 // because a machine that a move saturates cannot clear the backlog of that move.
-func EstimateCost(processCores float64) float64 { return overheadFactor * max(processCores, 0) }
+func EstimateCost(processCores float64) float64 {
+	return max(min(overheadFactor*processCores, processCores+maxOverheadCores), 0)
+}
 
 // getExpectedPressure returns the pressure of the candidate's machine with the role. An unknown one is full.
 func (c *Candidate) getExpectedPressure() float64 {
@@ -99,10 +98,30 @@ func (r *Report) hasShorterRunQueueThan(holder *Report) bool {
 		holder.RunQueueRatio > 2*r.RunQueueRatio+1 && EstimateCost(holder.OwnCores) < (1-2*pressureMargin)*holder.Cores
 }
 
+// getOtherPressure returns the pressure that the machine would have at utilization without this process.
+func (r *Report) getOtherPressure(utilization float64) float64 {
+	if r.HasOwnHost && r.StolenFraction < maxOwnStolenFraction && r.OwnCores > maxSoleOwnFraction*(utilization-r.StolenFraction)*r.Cores {
+		return 0
+	}
+	return r.getPressure(utilization, -EstimateCost(r.OwnCores))
+}
+
+// hasLessOtherLoadThan reports whether this machine leaves more of its CPU to its process than the holder's does.
+func (r *Report) hasLessOtherLoadThan(holder *Report) bool {
+	utilization := max(r.Utilization, r.MeanUtilization)
+	return r.Cores >= holder.Cores && r.getPressure(utilization, 0) < saturatedPressure &&
+		r.getOtherPressure(utilization) < holder.getOtherPressure(holder.Utilization)-pressureMargin
+}
+
 // causesMachineLoad reports whether the load of the holder's machine would follow it to an equal one.
 func (r *Report) causesMachineLoad() bool {
-	return r.OwnCores > maxOwnFraction*r.Utilization*r.Cores ||
-		r.HasOwnHost && r.StolenFraction < maxOwnStolenFraction && r.OwnCores > maxSoleOwnFraction*(r.Utilization-r.StolenFraction)*r.Cores
+	return r.Cores > 0 && r.getOtherPressure(r.Utilization) < pressureMargin
+}
+
+// IsSaturated reports whether the process waits for a machine without idle CPU.
+func (r *Report) IsSaturated() bool {
+	cause, _ := r.judgeCPU()
+	return cause == CauseSaturated
 }
 
 // judgeCPU returns the cause that the holder's CPU gives for a move, and the highest pressure of a useful target.
@@ -122,8 +141,8 @@ func (r *Report) judgeCPU() (cause Cause, maxPressure float64) {
 
 // ChooseTarget returns the ID of a candidate to which holder's role should move, unless the cause is CauseNone.
 //
-// No cycle of moves exists while the load is constant. No move goes to a process that is slower than another, and each
-// move for CPU goes to much less stolen time, or to about the same and lowers the higher pressure of its two machines.
+// No cycle of moves exists while the load is constant. No move goes to a process that is slower than the holder, and each
+// move for CPU goes to much less stolen time, or to about the same and to less load of other processes.
 // The choice is random, weighted by the CPU that would remain, because many holders see the same reports.
 func ChooseTarget(holder *Report, candidates []Candidate, random Random) (id int, cause Cause) {
 	cpuCause, maxPressure := holder.judgeCPU()
@@ -151,12 +170,14 @@ func ChooseTarget(holder *Report, candidates []Candidate, random Random) (id int
 			reason, gain = CauseStolen, freeFraction
 		case candidate.getExpectedStolenFraction() > holder.StolenFraction+stolenMargin:
 			reason = CauseNone
-		case reason == CauseSaturated && candidate.hasShorterRunQueueThan(holder):
+		case reason == CauseSaturated && (candidate.hasShorterRunQueueThan(holder) || candidate.hasLessOtherLoadThan(holder)):
 			gain = max(gain, minWeight)
 		}
-		isFaster := func(other Candidate) bool { return candidate.mayBeSlowerThan(&other.Report) }
-		if reason == CauseNone || gain <= 0 || candidate.mayBeSlowerThan(holder) || slices.ContainsFunc(candidates, isFaster) {
+		if reason == CauseNone || gain <= 0 || candidate.mayBeSlowerThan(holder) {
 			continue
+		}
+		if slices.ContainsFunc(candidates, func(other Candidate) bool { return candidate.mayBeSlowerThan(&other.Report) }) {
+			gain *= minWeight * minWeight
 		}
 		if totalWeight += gain; random.Float64()*totalWeight < gain {
 			id, cause = candidate.ID, reason

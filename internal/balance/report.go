@@ -5,6 +5,7 @@
 package balance
 
 import (
+	"fmt"
 	"math"
 	"time"
 
@@ -13,6 +14,8 @@ import (
 )
 
 const (
+	// MinLateDelay is the Report.WorkDelay from which a holder is late. A message passes a leader several times.
+	MinLateDelay = 60 * time.Millisecond
 	// maxDelay bounds each delay of a report, so that one long stall does not dominate MeanLocalDelay.
 	maxDelay = time.Second
 	// meanPeriod is the time constant of the moving averages.
@@ -28,6 +31,8 @@ type Report struct {
 	actor.Load
 	// HasOwnHost is set if the network has no other process on the machine. It is not encoded.
 	HasOwnHost bool
+	// WorkDelay is how late a holder's work is now, whatever the reason. It is not encoded.
+	WorkDelay time.Duration
 	// NetworkDelay is the round-trip time to the peers that the role needs.
 	NetworkDelay time.Duration
 	// LocalDelay is the time that the process's own disk and backlog add.
@@ -36,6 +41,15 @@ type Report struct {
 	// throttled disk, a busy CPU and a hypervisor have pauses.
 	MeanUtilization, MeanStolenFraction float64
 	MeanLocalDelay                      time.Duration
+}
+
+// IsLate reports whether the holder delays its messages by about as much as a move would.
+func (r *Report) IsLate() bool { return r.WorkDelay >= MinLateDelay }
+
+// String formats the current values for a log.
+func (r *Report) String() string {
+	return fmt.Sprintf("utilization=%.2f stolen_fraction=%.2f own_cores=%.2f run_queue_ratio=%.1f network_delay=%s local_delay=%s",
+		r.Utilization, r.StolenFraction, r.OwnCores, r.RunQueueRatio, r.NetworkDelay.Round(time.Millisecond), r.LocalDelay.Round(time.Millisecond))
 }
 
 // Sampler produces the reports of one process. The zero value is valid.

@@ -40,7 +40,9 @@ func (r *Replica) certifyBlock(block *pendingBlock, result statemachine.Result) 
 		return
 	}
 	started, err := r.certifier.NewCollection(result.Statement, r.applied.Height, func(certificate ir.Quorum, _ *ir.Error) {
-		r.proposer.scheduler.RecordPublication(r.clock.GetQuorumTime() - finalAt)
+		delay := r.clock.GetQuorumTime() - finalAt
+		r.proposer.scheduler.RecordPublication(delay)
+		r.balancer.RecordBlockDelay(delay)
 		r.subscribers.FinishPublication(queued, certificate)
 	})
 	if err != nil {

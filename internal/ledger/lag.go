@@ -25,3 +25,11 @@ func (r *Replica) GetLags() (commit, apply statemachine.Lag) {
 	commit.Position = r.node.GetCommitIndex()
 	return commit, statemachine.Lag{Delay: ir.Duration(applyDelay.Milliseconds()), Position: r.applied.Height}
 }
+
+// getBlockDelay returns how long a leader's oldest block that is not applied has been final, even if it is not committed.
+func (r *Replica) getBlockDelay() time.Duration {
+	if proposals := r.proposer.proposals; len(proposals) > 0 {
+		return max(r.getLocalApplyLag(), r.clock.GetQuorumTime()-proposals[0].finalAt)
+	}
+	return r.getLocalApplyLag()
+}

@@ -89,7 +89,7 @@ func (r *Replica) handleTick(lateness time.Duration) {
 	}
 	if successor := r.balancer.HandleTick(balancer.Leader{
 		CanHandOver: r.isLeading() && !r.proposer.isHolding(), IsDrained: r.config.isDrained(),
-		HasLoadFrames: r.machine.HasRulesV4(), IsLate: r.getReportedLag() > 0,
+		HasLoadFrames: r.machine.HasRulesV4(), IsLate: r.getReportedLag() > 0, BlockDelay: r.getBlockDelay(),
 	}); successor != nil {
 		r.proposer.startHandover(successor)
 	}

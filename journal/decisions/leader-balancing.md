@@ -63,3 +63,22 @@ Delays were injected into received frames, without loss.
 | 100 ms of delay, a primary proposer | 6 to 7 s | 195 with a window and 187 without; 244 and 151 without the delegation |
 
 On 16 × 2 real cores with 200 ms ticks, p99 went from 1,083 to 938 ms with the leaders' balancing and faster signature checks together.
+
+## Late leaders
+
+Hosts of small machines slow down for 5 to 15 s at a time, and 1% of a run of 90 s is 0.9 s. A leader needed 2 to 9 s to leave, while most of its moves were from busy machines, where they gained nothing.
+Utilization does not tell the two apart, so the leader now measures the harm itself: the time from a block's finality to its certificate, and the growth of its round trip. From 60 ms on it is *late*.
+A late leader asks for reports at every tick, ten times at most, and leaves after 0.8 to 1.1 s. A busy one that is on time stays.
+
+In virtual time, the successor of a leader with 100 ms of delay, slow log writes or starved threads leads within 2 s of the fault (`TestLateLeaderLeavesWithinTwoSeconds`).
+With the delay that took 5.2 to 6.5 s by the block delay alone: followers sign unasked, so a leader whose outbound frames are late still certifies on time. With the filtered round trip it took 2.0 to 2.3 s, so lateness uses the latest sample.
+
+The model, with a fluctuating load on 16 × 2 cores at a mean of 0.75, shows why a quick move needs a clear gain. These are the moves in two minutes, over 10 seeds:
+
+| A late leader moves quickly | Late from a utilization of | Moves |
+|---|---|---|
+| Never | 0.5 | 23 to 52 |
+| For any cause | 0.8 | 117 to 179 |
+| Not from a machine that is only busy | 0.8 | 132 to 206 |
+| From a saturated one only to one below 0.65 | 0.5 | 38 to 78 |
+| Below 0.6, or below 0.8 if it is 250 ms late (chosen; the model has no such delay) | 0.5 | 22 to 50 |

@@ -19,13 +19,22 @@ import (
 // A leader that has work asks its followers on other hosts for their load once a second, and hands over when package
 // balance says so. A ledger on one host sends none of these frames, and an idle one neither.
 
-const loadQueryTickCount = 5
+const (
+	loadQueryTickCount = 5
+	// A late leader asks at every tick, maxExtraQueryCount times. It regains one such query per regular one on time.
+	maxExtraQueryCount = 10
+	// networkDelayTickCount is the time constant of the usual round trip.
+	networkDelayTickCount = 40
+	// A leader that has been late or saturated for stayLogInterval logs why it stays.
+	stayLogInterval = 5 * time.Second
+)
 
 // Flags of a group.FrameLoadQuery.
 const (
 	// queryPeers asks for the round trips to the other members. A leader's long round trips do not show which end is slow.
 	queryPeers byte = 1 << iota
 	// querySuccessor tells the receiver to connect to the other members and to the roster, because it is about to lead.
+	// The receiver passes the flag on to those members, which then count its election as a move.
 	querySuccessor
 )
 
@@ -51,6 +60,8 @@ type Leader struct {
 	HasLoadFrames bool
 	// IsLate is set if a block waits for it.
 	IsLate bool
+	// BlockDelay is how long its oldest block that is not applied has been final.
+	BlockDelay time.Duration
 }
 
 // Balancer is a replica's part in moving the leadership.
@@ -69,6 +80,15 @@ type Balancer struct {
 	// successor gets the leadership at the next tick at which it is current, before successorExpiresAt.
 	successor          *group.Member
 	successorExpiresAt time.Duration
+	// An election of announcedSuccessor before the monotonic time announcementExpiresAt is a move.
+	announcedSuccessor    *group.Member
+	announcementExpiresAt time.Duration
+	// blockDelay is the longest one since the previous tick.
+	blockDelay        time.Duration
+	usualNetworkDelay time.Duration
+	extraQueryCount   int
+	// impairedDuration is the time for which the leader has been late or saturated, less the time for which it has not.
+	impairedDuration, tickAt time.Duration
 }
 
 // New returns a balancer that has seen no leader.
@@ -81,10 +101,21 @@ func (b *Balancer) RecordLogWrite(duration time.Duration) {
 	b.lastWriteDuration, b.lastWriteAt = duration, b.env.Elapsed()
 }
 
-// RecordLeaderChange counts every new leader against the rate of moves, so that all members agree on what is left.
+// RecordBlockDelay reports the time from a block's finality to its Apply or its certificate on a leader.
+func (b *Balancer) RecordBlockDelay(delay time.Duration) { b.blockDelay = max(b.blockDelay, delay) }
+
+// RecordLeaderChange counts an announced leader against the rate of moves, so that all members agree on what is left.
 func (b *Balancer) RecordLeaderChange(now time.Duration) {
-	b.policy.RecordMove(now)
-	b.successor = nil
+	if b.parts.Node.GetLeader() == b.announcedSuccessor && now < b.announcementExpiresAt {
+		b.policy.RecordMove(now)
+	}
+	b.policy.RestartWaits(now)
+	b.successor, b.announcedSuccessor, b.blockDelay, b.impairedDuration, b.tickAt = nil, nil, 0, 0, now
+}
+
+// recordAnnouncement allows for the wait until successor is current, and for the handover.
+func (b *Balancer) recordAnnouncement(successor *group.Member) {
+	b.announcedSuccessor, b.announcementExpiresAt = successor, b.env.Elapsed()+3*balance.MaxSampleAge
 }
 
 // getLocalDelay returns how long the replica's log write takes, or how long a final block has not been ready to apply.
@@ -97,10 +128,10 @@ func (b *Balancer) getLocalDelay() (delay time.Duration) {
 }
 
 // getMajorityRoundTrip returns the round-trip time to the nearest peers that form a majority with the replica.
-func (b *Balancer) getMajorityRoundTrip() time.Duration {
+func (b *Balancer) getMajorityRoundTrip(getDelay func(*balance.RoundTrip, time.Duration) time.Duration) time.Duration {
 	delays := make([]time.Duration, len(b.group.Peers))
 	for index, peer := range b.group.Peers {
-		delays[index] = b.loads[peer.Index].roundTrip.GetDelay(b.env.Elapsed())
+		delays[index] = getDelay(&b.loads[peer.Index].roundTrip, b.env.Elapsed())
 	}
 	slices.Sort(delays)
 	return delays[b.group.Majority-2]
@@ -122,16 +153,19 @@ func (b *Balancer) ReceiveQuery(peer *group.Member, reader *wire.Reader, canLead
 	}
 	var networkDelay time.Duration
 	if flags != 0 && peer == b.parts.Node.GetLeader() {
-		networkDelay = b.getMajorityRoundTrip()
+		networkDelay = b.getMajorityRoundTrip((*balance.RoundTrip).GetLatestDelay)
 		for _, other := range b.group.Peers {
 			if other != peer {
-				b.sendQuery(other, 0)
+				b.sendQuery(other, flags&querySuccessor)
 			}
 		}
 		if flags&querySuccessor != 0 {
+			b.recordAnnouncement(b.group.Self)
 			b.parts.Subscribers.SendStatusToRoster()
 			return nil
 		}
+	} else if flags&querySuccessor != 0 {
+		b.recordAnnouncement(peer)
 	}
 	report := b.sampleLoad(networkDelay)
 	b.env.Send(peer.Name, report.Append(b.group.StartFrame(peer, group.FrameLoadReport, 0), hasRulesV5))
@@ -141,7 +175,8 @@ func (b *Balancer) ReceiveQuery(peer *group.Member, reader *wire.Reader, canLead
 // HandleTick runs at each heartbeat tick of a leader. It returns the member to hand over to now, or nil.
 func (b *Balancer) HandleTick(leader Leader) *group.Member {
 	now, successor, previousCommit := b.env.Elapsed(), b.successor, b.tickCommit
-	b.successor, b.tickCommit = nil, b.parts.Node.GetCommitIndex()
+	blockDelay := max(b.blockDelay, leader.BlockDelay)
+	b.successor, b.tickCommit, b.blockDelay = nil, b.parts.Node.GetCommitIndex(), 0
 	if leader.IsDrained && leader.CanHandOver {
 		return b.chooseDrainSuccessor(b.listCurrentFollowers(previousCommit), leader.HasLoadFrames)
 	}
@@ -149,8 +184,11 @@ func (b *Balancer) HandleTick(leader Leader) *group.Member {
 	if !slices.ContainsFunc(b.group.Peers, b.parts.IsRemote) || !hasWork || !leader.CanHandOver || !leader.HasLoadFrames {
 		return nil
 	}
-	own := b.sampleLoad(b.getMajorityRoundTrip())
+	own := b.sampleLoad(b.getMajorityRoundTrip((*balance.RoundTrip).GetDelay))
+	latestRoundTrip := b.getMajorityRoundTrip((*balance.RoundTrip).GetLatestDelay)
 	own.HasOwnHost = b.parts.HasOwnHost != nil && b.parts.HasOwnHost()
+	own.WorkDelay = max(blockDelay, latestRoundTrip-b.usualNetworkDelay)
+	b.usualNetworkDelay += (own.NetworkDelay - b.usualNetworkDelay) / networkDelayTickCount
 	followers := b.listCurrentFollowers(previousCommit)
 	var candidates []balance.Candidate
 	for _, peer := range followers {
@@ -164,16 +202,14 @@ func (b *Balancer) HandleTick(leader Leader) *group.Member {
 	if b.parts.Node.GetTickCount()%loadQueryTickCount == 0 {
 		// The queries' headers announce the move.
 		b.parts.Certifier.SetPreferredSigners(moveSigner(b.parts.Certifier.GetPreferredSigners(), candidates, b.env.Random()))
-		var flags byte
-		if own.NetworkDelay > balance.NetworkTolerance {
-			flags = queryPeers
+		if b.queryFollowers(&own, latestRoundTrip); !own.IsLate() {
+			b.extraQueryCount = max(b.extraQueryCount-1, 0)
 		}
-		for _, peer := range b.group.Peers {
-			if b.parts.IsRemote(peer) {
-				b.sendQuery(peer, flags)
-			}
-		}
+	} else if own.IsLate() && b.extraQueryCount < maxExtraQueryCount {
+		b.extraQueryCount++
+		b.queryFollowers(&own, latestRoundTrip)
 	}
+	b.logStay(&own, len(followers), candidates)
 	if slices.Contains(followers, successor) {
 		return successor
 	}
@@ -190,11 +226,54 @@ func (b *Balancer) HandleTick(leader Leader) *group.Member {
 		b.env.Logger().Info("handing over the leadership", "ledger", b.group.Ledger, "successor", b.successor.Name, "cause", cause,
 			"utilization", own.Utilization, "successor_utilization", b.loads[b.successor.Index].report.Utilization,
 			"stolen_fraction", own.StolenFraction, "run_queue_ratio", own.RunQueueRatio,
-			"network_delay", own.NetworkDelay, "local_delay", own.LocalDelay)
+			"network_delay", own.NetworkDelay, "local_delay", own.LocalDelay, "work_delay", own.WorkDelay)
 		b.parts.Subscribers.SendRoster(b.successor)
 		b.sendQuery(b.successor, querySuccessor)
+		b.recordAnnouncement(b.successor)
 	}
 	return nil
+}
+
+func (b *Balancer) queryFollowers(own *balance.Report, latestRoundTrip time.Duration) {
+	var flags byte
+	if own.NetworkDelay > balance.NetworkTolerance || latestRoundTrip >= balance.MinLateDelay {
+		flags = queryPeers
+	}
+	for _, peer := range b.group.Peers {
+		if b.parts.IsRemote(peer) {
+			b.sendQuery(peer, flags)
+		}
+	}
+}
+
+// logStay explains a leader that is late or saturated, and has not moved.
+func (b *Balancer) logStay(own *balance.Report, followerCount int, candidates []balance.Candidate) {
+	now := b.env.Elapsed()
+	step := min(now-b.tickAt, time.Second)
+	if b.tickAt = now; !own.IsLate() && !own.IsSaturated() {
+		step = -step
+	}
+	if b.impairedDuration = max(b.impairedDuration+step, 0); b.impairedDuration < stayLogInterval {
+		return
+	}
+	b.impairedDuration = 0
+	reason := "the cause has not persisted"
+	switch _, cause := balance.ChooseTarget(own, candidates, b.env.Random()); {
+	case followerCount == 0:
+		reason = "too few followers are current"
+	case len(candidates) == 0:
+		reason = "no current follower has reported its load"
+	case cause == balance.CauseNone:
+		reason = "no follower is better"
+	case b.policy.GetFreeMoveCount(now) <= 1:
+		reason = "the rate of moves is at its limit"
+	}
+	var followers []string
+	for _, candidate := range candidates {
+		followers = append(followers, b.group.Members[candidate.ID].Name+": "+candidate.String())
+	}
+	b.env.Logger().Info("keeping the leadership of a late or saturated replica", "ledger", b.group.Ledger, "reason", reason,
+		"work_delay", own.WorkDelay, "load", own.String(), "followers", followers)
 }
 
 // moveSigner replaces at most one of the bitmap signers by a follower on a better machine. A signer on a busy one is
