@@ -149,9 +149,7 @@ func (r *Replica) GetNextTick() (delay, interval time.Duration) {
 // getEntrySpan returns the span of the next entry. That of a busy log is short whatever the finality delay, so that the
 // log can be steady, and a failover loses few blocks. Such an entry is still large enough to share its fixed costs.
 func (p *proposer) getEntrySpan() time.Duration {
-	config := &p.replica.config
-	// Within this limit, the next entry's append stores the proven index before finality, which saves a write.
-	span := min(config.EntrySpan, (config.FinalityDelay.Std()-commitLead-minProofWriteLead)/2)
+	span := p.replica.config.EntrySpan
 	if p.replica.node.IsNearlyBusy() {
 		return min(span, consensus.MaxBusyGap-p.scheduler.GetInterval())
 	}

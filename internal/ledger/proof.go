@@ -10,8 +10,8 @@ import (
 )
 
 // minProofWriteLead, plus twice the duration of the last log write, is how long before a block's finality its proven
-// index gets a write of its own. It is below commitLead, so that the next append of a busy log usually comes first.
-const minProofWriteLead = 20 * time.Millisecond
+// index gets a write of its own. Every replica knows the commit by then, and a slow write has as much time as a Prepare.
+const minProofWriteLead = minPrepareLead
 
 // replicateProvenIndex keeps a barrier in progress while the leader's blocks need one.
 func (r *Replica) replicateProvenIndex() {
