@@ -66,7 +66,7 @@ func NewReplica(env actor.Environment, config Config) *Replica {
 	r.group = group.New(config.Ledger, config.Replicas, env.Name(), r.appendHeader)
 	r.indicesBeforeRestart, r.loads = make([]uint64, len(config.Replicas)), make(balancer.Loads, len(config.Replicas))
 	r.clock = clock.New(r.env, r.group, clock.Config{
-		FinalityDelay: config.FinalityDelay, SavedTime: config.SavedTime, AwaitsSync: config.AwaitsClockSync,
+		FinalityDelay: config.FinalityDelay, MaxMonotonicLead: config.MaxMonotonicLead, SavedTime: config.SavedTime, AwaitsSync: config.AwaitsClockSync,
 	})
 	r.certifier = certify.New(r.env, r.group, &r.counters, config.Keyring, config.Verifier)
 	r.uptime = uptime.New(r.env, r.group)

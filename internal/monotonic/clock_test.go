@@ -34,13 +34,16 @@ func (m *machine) runFor(t *testing.T, clock *Clock, duration, step time.Duratio
 	return last - start
 }
 
-func TestSlewGainsAtMostOnePermille(t *testing.T) {
+func TestSlewGainsNoTime(t *testing.T) {
 	for _, step := range []time.Duration{time.Millisecond, 70 * time.Millisecond, 7 * time.Second} {
-		m := &machine{raw: time.Hour}
-		clock := m.newClock()
-		counted := m.runFor(t, clock, 70*time.Second, step, 83_333) + m.runFor(t, clock, 7*time.Second, step, 0)
-		if gain := counted - 77*time.Second; gain < 69*time.Millisecond || gain > 77*time.Millisecond {
-			t.Errorf("with a read every %s, a slew of 70 s gains %s, expected 70 ms", step, gain)
+		for gainPPM, duration := range map[int]time.Duration{500: 259 * time.Second, 900: 700 * time.Second, 83_333: 700 * time.Second} {
+			m := &machine{raw: time.Hour}
+			clock := m.newClock()
+			m.runFor(t, clock, 4*time.Minute, step, 0)
+			counted := m.runFor(t, clock, duration, step, gainPPM) + m.runFor(t, clock, 7*time.Second, step, 0)
+			if gain := counted - duration - 7*time.Second; gain != 0 {
+				t.Errorf("with a read every %s, a slew of %s at %d ppm gains %s, expected 0", step, duration, gainPPM, gain)
+			}
 		}
 	}
 }
@@ -48,8 +51,12 @@ func TestSlewGainsAtMostOnePermille(t *testing.T) {
 func TestFrequencyCorrectionAndBackwardSlewPassUnchanged(t *testing.T) {
 	for _, gainPPM := range []int{500, 0, -500, -83_333} {
 		m := &machine{}
-		if counted := m.runFor(t, m.newClock(), time.Minute, time.Millisecond, gainPPM); counted != m.system {
-			t.Errorf("at %d ppm the clock counts %s of %s", gainPPM, counted, m.system)
+		clock := m.newClock()
+		m.runFor(t, clock, frequencyPeriod+sampleInterval, time.Millisecond, gainPPM)
+		start := m.system
+		// The estimate's rounding loses up to 1 ns per sample.
+		if counted := m.runFor(t, clock, time.Minute, time.Millisecond, gainPPM); (m.system - start - counted).Abs() > time.Microsecond {
+			t.Errorf("at %d ppm the clock counts %s of %s", gainPPM, counted, m.system-start)
 		}
 	}
 }
@@ -70,7 +77,7 @@ func TestPreemptionDuringASampleLosesNoTime(t *testing.T) {
 // A delay begins at each offset from the end of a slew, or ends at that offset from its start.
 func TestStartAndEndOfASlewShortenNoDelay(t *testing.T) {
 	const delay, step, slewPPM = 400 * time.Millisecond, 100 * time.Microsecond, 83_333
-	const limit = delay + delay/maxGainDivisor
+	const limit = delay + MaxLead
 	for offset := time.Duration(0); offset < 2*sampleInterval; offset += 7 * time.Millisecond {
 		m := &machine{}
 		clock := m.newClock()
@@ -85,7 +92,7 @@ func TestStartAndEndOfASlewShortenNoDelay(t *testing.T) {
 	}
 }
 
-func TestRawClockIsReadOncePerCheckIntervalOutsideASlew(t *testing.T) {
+func TestRawClockIsReadOncePerCheckInterval(t *testing.T) {
 	m, readCount := &machine{}, 0
 	clock := NewClock(func() time.Duration { return m.system }, func() time.Duration {
 		readCount++

@@ -22,6 +22,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/ledger/schedule"
 	"github.com/fallowmere/hopgate/internal/linkstate"
 	"github.com/fallowmere/hopgate/internal/metrics"
+	"github.com/fallowmere/hopgate/internal/monotonic"
 	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/internal/stage"
 	"github.com/fallowmere/hopgate/internal/statemachine"
@@ -122,7 +123,7 @@ func (n *node) newReplica(env actor.Environment, record *registry.Ledger, disk s
 	return ledger.NewReplica(env, ledger.Config{
 		Ledger: record.ID, Replicas: current.GetValidators(record.ID).Members,
 		FinalityDelay: record.FinalityDelay, BlockInterval: record.BlockInterval, TickGroup: schedule.FindGroup(current, record.ID),
-		SavedTime: savedTime, AwaitsClockSync: awaitsClockSync,
+		SavedTime: savedTime, AwaitsClockSync: awaitsClockSync, MaxMonotonicLead: monotonic.MaxLead,
 		Disk: disk, Keyring: n.Directory.GetProcessKeyring(n.Name), Verifier: n.signatures, ForceRecovery: n.ForceRecovery,
 		LostReplicas: n.LostReplicas, RestorePermits: n.newRestorePermits(record.Name), SaveDroppedBlocks: n.saveDroppedBlocks,
 		GetMemberLoss: n.getMemberLoss, EndMemberLoss: n.endMemberLoss, IsDrained: n.isDrained.Load, LastResult: lastResult,

@@ -103,7 +103,7 @@ func (s *simulation) checkWindow(l *ledgerState, claim *event.Claim) {
 	window, claimedAt := s.operator.registry.GetProfile(claim.Link).Link.ChallengeWindow.Std(), l.clock.claims[*claim]
 	elapsed := s.World.Now().Sub(claimedAt) - s.Registry.GetLedger(l.id).FinalityDelay.Std()
 	s.count("run/checked_windows")
-	if elapsed < window-l.clock.getMaxGain(window).Std() {
+	if elapsed < window-clockTolerance.Std() {
 		s.fail(CheckWindow, "%s accepted height %d %s after its claim; the challenge window is %s",
 			s.operator.registry.FormatLink(claim.Link), claim.Height, elapsed, window)
 	}

@@ -49,6 +49,7 @@ type quorumClock struct {
 	hasUnsavedStep bool
 	limit          stepLimit
 	skipped        skippedTime
+	smallSteps     smallSteps
 	// lostTime is the sum of the backward steps that no forward step has undone. A member that has missed them
 	// knows a time that is ahead by at most that much. The next leader inherits it.
 	lostTime time.Duration
@@ -64,6 +65,8 @@ type quorumClock struct {
 // Config configures a Clock.
 type Config struct {
 	FinalityDelay ir.Duration
+	// MaxMonotonicLead is that of the replica's configuration.
+	MaxMonotonicLead time.Duration
 	// SavedTime and AwaitsSync may be nil. They are SavedTime and AwaitsClockSync of the replica's configuration.
 	SavedTime  *TimeBounds
 	AwaitsSync func() bool
@@ -74,7 +77,9 @@ type Clock struct {
 	env           *eventloop.Loop
 	group         *group.Group
 	finalityDelay ir.Duration
-	awaitsSync    func() bool
+	// finalityMargin covers the leads of the leader's monotonic clock and of this replica's.
+	finalityMargin time.Duration
+	awaitsSync     func() bool
 	// members and previous are indexed by group.Member.Index. own is one of members.
 	members  []memberClock
 	own      *memberClock
@@ -88,7 +93,7 @@ type Clock struct {
 func New(env *eventloop.Loop, members *group.Group, config Config) *Clock {
 	count := len(members.Members)
 	c := &Clock{
-		env: env, group: members, finalityDelay: config.FinalityDelay, awaitsSync: config.AwaitsSync,
+		env: env, group: members, finalityDelay: config.FinalityDelay, finalityMargin: 2 * config.MaxMonotonicLead, awaitsSync: config.AwaitsSync,
 		members: make([]memberClock, count), previous: make([]previousClock, count), unsynchronizedUntil: make([]time.Duration, count),
 	}
 	if members.Self != nil {

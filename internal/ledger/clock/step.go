@@ -6,8 +6,8 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
-// Challenge windows and deadlines count block time, so every forward step of it shortens them. The ledger
-// therefore follows the wall clocks only as far as drift and errors of measurement require.
+// Deadlines count block time, so every forward step of it shortens them. The ledger therefore follows the wall clocks
+// only as far as drift and errors of measurement require. A block's ClockStep keeps the steps out of challenge windows.
 // journal/decisions/clock-steps.md has the options.
 
 const (
@@ -70,13 +70,44 @@ func (s *skippedTime) addStep(step time.Duration, from, lastBlockTime ir.Time) {
 	s.size = clampDuration(s.size+step, 0, MaxValue)
 }
 
-// getClockStep returns the ClockStep of the block after one at lastBlockTime. Only stepTime, the
+// getClockStep returns the large step before the block after one at lastBlockTime. Only stepTime, the
 // steps after a suspension, and an unmeasured outage exceed MaxClockStep.
 func (s *skippedTime) getClockStep(lastBlockTime ir.Time) ir.Duration {
 	if s.size <= MaxClockStep || ToValue(lastBlockTime) > s.from {
 		return 0
 	}
 	return ir.Duration((s.size + maxCorrectionError).Milliseconds())
+}
+
+// smallSteps separates the steps of at most MaxClockStep from drift, which is time that has passed.
+type smallSteps struct {
+	// excess is by how much the steps have exceeded the drift at the monotonic time updatedAt. unrecorded is the sum of
+	// the steps since excess was 0, without the blocks' ClockSteps.
+	excess, updatedAt, unrecorded time.Duration
+}
+
+// takeClockStep returns the ClockStep of a block that follows step, at the monotonic time now.
+func (s *smallSteps) takeClockStep(step, now time.Duration) ir.Duration {
+	// The upper limit of excess ends the recording 10 s after the last step.
+	s.excess, s.updatedAt = clampDuration(s.excess-(now-s.updatedAt)/DriftDivisor, 0, 2*MaxClockLead), now
+	if s.excess == 0 {
+		s.unrecorded = 0
+	}
+	s.excess, s.unrecorded = s.excess+step, s.unrecorded+step
+	if s.excess <= MaxClockLead || s.unrecorded <= 0 {
+		return 0
+	}
+	recorded := ir.Duration((s.unrecorded + time.Millisecond - 1).Milliseconds())
+	s.unrecorded -= recorded.Std()
+	return recorded
+}
+
+// TakeClockStep returns the ClockStep of the block that a leader closes after one at lastBlockTime.
+func (c *Clock) TakeClockStep(lastBlockTime ir.Time) ir.Duration {
+	if step := c.GetClockStep(lastBlockTime); step > 0 || ToValue(lastBlockTime) > c.skipped.from {
+		return step
+	}
+	return c.smallSteps.takeClockStep(c.skipped.size, c.env.Elapsed())
 }
 
 // followMedian steps the time into the median's bounds, low and high, if the limit permits the whole step.
@@ -106,7 +137,7 @@ func (c *Clock) logRefusedStep(previous time.Duration) {
 // GetRefusedStep returns the distance to the median on a leader that does not follow it, or else 0.
 func (c *Clock) GetRefusedStep() time.Duration { return c.refusedStep }
 
-// GetClockStep returns the ClockStep of the block after one at lastBlockTime.
+// GetClockStep returns the ClockStep of the block after one at lastBlockTime if that exceeds MaxClockStep, or else 0.
 func (c *Clock) GetClockStep(lastBlockTime ir.Time) ir.Duration {
 	return c.skipped.getClockStep(lastBlockTime)
 }

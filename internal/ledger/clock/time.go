@@ -32,7 +32,7 @@ func (c *Clock) GetTimeBounds() TimeBounds {
 }
 
 // GetQuorumTime returns the time that decides finality.
-func (c *Clock) GetQuorumTime() time.Duration { return c.env.Elapsed() + c.offset }
+func (c *Clock) GetQuorumTime() time.Duration { return c.env.Elapsed() + c.offset - c.finalityMargin }
 
 // GetLedgerTime is ahead of GetQuorumTime while a forward step does not count for finality yet.
 func (c *Clock) GetLedgerTime() time.Duration { return c.env.Elapsed() + c.ledgerOffset }
@@ -57,5 +57,5 @@ func (c *Clock) ToDeadline(value time.Duration) time.Duration {
 	if value >= eventloop.Never {
 		return eventloop.Never
 	}
-	return value - c.offset
+	return value - c.offset + c.finalityMargin
 }

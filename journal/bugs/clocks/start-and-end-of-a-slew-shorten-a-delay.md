@@ -18,3 +18,5 @@ At the start of a slew it ran as far ahead. A delay that began or ended there wa
 Its group allows no error at all, and 1 of 100 seeds fails by 93 µs: the permitted 0.1% applies until the first sample after the slew.
 
 **Cost.** Up to 1,000 more system calls per second and process, and one per read of the time during a slew. The effect on throughput was not measured.
+
+The remaining 0.1% was [removed later](slews-and-small-steps-shorten-delays.md).
