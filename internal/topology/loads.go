@@ -1,6 +1,10 @@
 package topology
 
-import "github.com/fallowmere/hopgate/registry"
+import (
+	"slices"
+
+	"github.com/fallowmere/hopgate/registry"
+)
 
 // Expected CPU loads in thousandths of a core, fitted to the reference network at 30,000 messages/s on small machines
 // (journal/measurements/one-core-machines.md). They include the kernel's time for a role's packets, which exceeds a
@@ -15,6 +19,8 @@ const (
 	hubFactor = 3.5
 	// A hub's follower may forward appends, and must have room to lead. So it counts with this part of the leader's load.
 	hubReserveFraction = 0.15
+	// hubSuccessorCount followers of a hub are kept free of other processes, if its leader is.
+	hubSuccessorCount = 2
 	// These are per link direction, for one of the first members of a signer group that form a quorum, without and with a
 	// challenge window. The spare members work only after a failure.
 	signerLinkLoad, claimLinkLoad, spareLinkLoad = 0.75, 1.5, 0.25
@@ -66,4 +72,25 @@ func estimateLoads(records *registry.Records) map[string]float64 {
 		}
 	}
 	return loads
+}
+
+// reserveSuccessorHosts raises the loads of a hub's first followers to that of a mean host, if its leader fills one of
+// hostCount. Such a leader cannot leave a host that slows down for one that it would share.
+func reserveSuccessorHosts(records *registry.Records, loads map[string]float64, hostCount int) {
+	var meanLoad float64
+	for _, process := range records.Processes {
+		meanLoad += loads[process.Name] / float64(hostCount)
+	}
+	hubs := FindHubs(records)
+	for _, ledger := range records.Ledgers {
+		index := slices.IndexFunc(records.KeySets, func(keySet registry.KeySet) bool { return keySet.Name == ledger.Validators })
+		if !hubs[ledger.ID] || index < 0 {
+			continue
+		}
+		if replicas := records.KeySets[index].Members; loads[replicas[0]] >= meanLoad {
+			for _, name := range replicas[1:min(1+hubSuccessorCount, len(replicas))] {
+				loads[name] = max(loads[name], meanLoad)
+			}
+		}
+	}
 }

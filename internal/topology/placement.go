@@ -65,6 +65,7 @@ type candidate struct {
 // processes in order of decreasing load, so that the hubs get the largest machines.
 func chooseHosts(records *registry.Records, hosts []Host, chosen map[string]*Host) error {
 	loads, hubs := estimateLoads(records), newHubHosts(records)
+	reserveSuccessorHosts(records, loads, len(hosts))
 	hostLoads := map[*Host]float64{}
 	groups := map[string][]*placementGroup{}
 	for _, group := range ListQuorumGroups(records) {

@@ -117,6 +117,21 @@ func TestRelayersShareNoSmallHostWithALeader(t *testing.T) {
 	}
 }
 
+func TestHubLeaderWithItsOwnHostHasTwoSuchSuccessors(t *testing.T) {
+	description, err := topology.GetPreset(topology.PresetFallowmere)
+	if err != nil {
+		t.Fatal(err)
+	}
+	current, processes := buildOnOneCoreHosts(t, description, 64)
+	for _, hub := range []string{"hub-a", "hub-b"} {
+		for _, name := range current.GetValidators(current.GetLedgerByName(hub).ID).Members[:3] {
+			if shared := processes[current.GetProcess(name).Host]; len(shared) > 1 {
+				t.Errorf("%v share a host", shared)
+			}
+		}
+	}
+}
+
 func TestProcessesOfHubsGetOwnHostsIfThereAreEnough(t *testing.T) {
 	description, _, err := topology.Generate(topology.GenerateOptions{LedgerCount: 163, HubCount: 4, Seed: 7})
 	if err != nil {
