@@ -24,7 +24,7 @@ const (
 	// A role makes freeMoveCount moves without delay, and then one per moveInterval. That bounds the harm of load
 	// that follows the role, such as more traffic than any leader can admit.
 	freeMoveCount = 4
-	moveInterval  = time.Minute
+	moveInterval  = 20 * time.Second
 )
 
 // Random is the caller's source of numbers in [0, 1).
@@ -108,6 +108,6 @@ func isClearGain(holder *Report, cause Cause, id int, candidates []Candidate) bo
 		maxPressure = maxSeverePressure
 	}
 	return cause == CauseSlow || cause == CauseStolen || cause == CauseSaturated && slices.ContainsFunc(candidates, func(c Candidate) bool {
-		return c.ID == id && c.getPressure(max(c.Utilization, c.MeanUtilization), 0) < maxPressure
+		return c.ID == id && c.getCurrentPressure() < maxPressure
 	})
 }

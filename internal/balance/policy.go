@@ -26,6 +26,8 @@ const (
 	// A role costs its machine up to overheadFactor times its process's CPU time. The rest is interrupts, a tunnel and a
 	// hypervisor's work for its frames (journal/measurements/one-core-machines.md). A hub's frames cost maxOverheadCores.
 	overheadFactor, maxOverheadCores = 2.5, 0.5
+	// From minExcessUtilization on, a late holder's host has slowed down or has other work.
+	minExcessUtilization = 0.15
 	// saturationDelay is the local delay that a saturated CPU explains.
 	saturationDelay = 800 * time.Millisecond
 	// minWeight is the weight of a target that the role would fill, if that is still better.
@@ -59,12 +61,38 @@ func EstimateCost(processCores float64) float64 {
 	return max(min(overheadFactor*processCores, processCores+maxOverheadCores), 0)
 }
 
+// SetLeadershipCosts sets each Cost of the followers of a leader that needs ownCores. All members do the same work apart
+// from leading, so a follower that needs more CPU time than the median one is on a slower host.
+func SetLeadershipCosts(followers []Candidate, ownCores float64) {
+	cores := make([]float64, len(followers))
+	for index := range followers {
+		cores[index] = followers[index].OwnCores
+	}
+	slices.Sort(cores)
+	for index := range followers {
+		median, slowdown := cores[len(cores)/2], 1.0
+		if median > 0 {
+			slowdown = min(max(followers[index].OwnCores/median, 1), 2)
+		}
+		followers[index].Cost = EstimateCost((ownCores - median) * slowdown)
+	}
+}
+
 // getExpectedPressure returns the pressure of the candidate's machine with the role. An unknown one is full.
 func (c *Candidate) getExpectedPressure() float64 {
 	if c.Cores == 0 {
 		return 1
 	}
 	return c.getPressure(max(c.Utilization, c.MeanUtilization), c.Cost)
+}
+
+// getCurrentPressure returns the pressure of a candidate's machine without the role.
+func (r *Report) getCurrentPressure() float64 {
+	return r.getPressure(max(r.Utilization, r.MeanUtilization), 0)
+}
+
+func (r *Report) getUsualPressure() float64 {
+	return r.getPressure(r.Utilization-r.ExcessUtilization, 0)
 }
 
 func (r *Report) getExpectedLocalDelay() time.Duration { return max(r.LocalDelay, r.MeanLocalDelay) }
@@ -94,7 +122,7 @@ func (r *Report) mayHaveMoreStolenTimeThan(other *Report) bool {
 // hasShorterRunQueueThan reports whether this machine has idle CPU, while the saturated holder waits far longer for its own
 // because of other work.
 func (r *Report) hasShorterRunQueueThan(holder *Report) bool {
-	return r.Cores > 0 && r.getPressure(max(r.Utilization, r.MeanUtilization), 0) < saturatedPressure &&
+	return r.Cores > 0 && r.getCurrentPressure() < saturatedPressure &&
 		holder.RunQueueRatio > 2*r.RunQueueRatio+1 && EstimateCost(holder.OwnCores) < (1-2*pressureMargin)*holder.Cores
 }
 
@@ -108,14 +136,17 @@ func (r *Report) getOtherPressure(utilization float64) float64 {
 
 // hasLessOtherLoadThan reports whether this machine leaves more of its CPU to its process than the holder's does.
 func (r *Report) hasLessOtherLoadThan(holder *Report) bool {
-	utilization := max(r.Utilization, r.MeanUtilization)
-	return r.Cores >= holder.Cores && r.getPressure(utilization, 0) < saturatedPressure &&
-		r.getOtherPressure(utilization) < holder.getOtherPressure(holder.Utilization)-pressureMargin
+	return r.Cores >= holder.Cores && r.getCurrentPressure() < saturatedPressure &&
+		r.getOtherPressure(max(r.Utilization, r.MeanUtilization)) < holder.getOtherPressure(holder.Utilization)-pressureMargin
 }
 
 // causesMachineLoad reports whether the load of the holder's machine would follow it to an equal one.
 func (r *Report) causesMachineLoad() bool {
-	return r.Cores > 0 && r.getOtherPressure(r.Utilization) < pressureMargin
+	return r.Cores > 0 && r.getOtherPressure(r.Utilization) < pressureMargin && !r.isSlowedByHost()
+}
+
+func (r *Report) isSlowedByHost() bool {
+	return r.IsLate() && r.ExcessUtilization >= minExcessUtilization
 }
 
 // IsSaturated reports whether the process waits for a machine without idle CPU.
@@ -129,7 +160,7 @@ func (r *Report) judgeCPU() (cause Cause, maxPressure float64) {
 	if r.Cores == 0 || r.RunQueueRatio < busyRunQueueRatio && r.LoopBusyFraction < busyLoopFraction {
 		return CauseNone, 0
 	}
-	if pressure := r.getPressure(r.Utilization, 0); pressure >= saturatedPressure {
+	if pressure := r.getPressure(r.Utilization, 0); pressure >= saturatedPressure || pressure >= busyPressure && r.isSlowedByHost() {
 		// The margin shrinks on a machine that is never idle, because its pressure does not show its excess of work.
 		return CauseSaturated, pressure - min(pressureMargin, 2*(1-r.getPressure(r.MeanUtilization, 0)))
 	}
@@ -170,6 +201,9 @@ func ChooseTarget(holder *Report, candidates []Candidate, random Random) (id int
 			reason, gain = CauseStolen, freeFraction
 		case candidate.getExpectedStolenFraction() > holder.StolenFraction+stolenMargin:
 			reason = CauseNone
+		case reason == CauseSaturated && holder.isSlowedByHost() && candidate.getCurrentPressure() < holder.getUsualPressure() &&
+			freeFraction > 1-saturatedPressure:
+			gain = freeFraction - (1 - saturatedPressure)
 		case reason == CauseSaturated && (candidate.hasShorterRunQueueThan(holder) || candidate.hasLessOtherLoadThan(holder)):
 			gain = max(gain, minWeight)
 		}

@@ -33,6 +33,8 @@ type Report struct {
 	HasOwnHost bool
 	// WorkDelay is how late a holder's work is now, whatever the reason. It is not encoded.
 	WorkDelay time.Duration
+	// ExcessUtilization is the part of a holder's Utilization that its present work does not usually need. It is not encoded.
+	ExcessUtilization float64
 	// NetworkDelay is the round-trip time to the peers that the role needs.
 	NetworkDelay time.Duration
 	// LocalDelay is the time that the process's own disk and backlog add.
@@ -48,8 +50,9 @@ func (r *Report) IsLate() bool { return r.WorkDelay >= MinLateDelay }
 
 // String formats the current values for a log.
 func (r *Report) String() string {
-	return fmt.Sprintf("utilization=%.2f stolen_fraction=%.2f own_cores=%.2f run_queue_ratio=%.1f network_delay=%s local_delay=%s",
-		r.Utilization, r.StolenFraction, r.OwnCores, r.RunQueueRatio, r.NetworkDelay.Round(time.Millisecond), r.LocalDelay.Round(time.Millisecond))
+	return fmt.Sprintf("utilization=%.2f excess_utilization=%.2f stolen_fraction=%.2f own_cores=%.2f run_queue_ratio=%.1f network_delay=%s local_delay=%s",
+		r.Utilization, r.ExcessUtilization, r.StolenFraction, r.OwnCores, r.RunQueueRatio,
+		r.NetworkDelay.Round(time.Millisecond), r.LocalDelay.Round(time.Millisecond))
 }
 
 // Sampler produces the reports of one process. The zero value is valid.

@@ -49,7 +49,7 @@ func TestBusyLeaderThatIsOnTimeStays(t *testing.T) {
 }
 
 // Each member counts the moves of the others too.
-func TestLoadThatFollowsTheLeadershipMovesItThreeTimes(t *testing.T) {
+func TestLoadThatFollowsTheLeadershipMovesItAtALimitedRate(t *testing.T) {
 	t.Parallel()
 	g, leader, _ := newLoadedGroup(t, 3, useOwnHosts)
 	term := leader.node.GetTerm()
@@ -61,7 +61,7 @@ func TestLoadThatFollowsTheLeadershipMovesItThreeTimes(t *testing.T) {
 		g.setLoad(saturatedLoad, leader)
 		g.world.RunFor(time.Second)
 	}
-	if moveCount := g.waitForLeader().node.GetTerm() - term; moveCount != 3 {
-		t.Errorf("the leadership moved %d times in 50 s, expected 3", moveCount)
+	if moveCount := g.waitForLeader().node.GetTerm() - term; moveCount < 3 || moveCount > 5 {
+		t.Errorf("the leadership moved %d times in 50 s, expected 3 at once and then one per 20 s", moveCount)
 	}
 }

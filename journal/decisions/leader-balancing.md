@@ -82,3 +82,18 @@ The model, with a fluctuating load on 16 × 2 cores at a mean of 0.75, shows why
 | Not from a machine that is only busy | 0.8 | 132 to 206 |
 | From a saturated one only to one below 0.65 | 0.5 | 38 to 78 |
 | Below 0.6, or below 0.8 if it is 250 ms late (chosen; the model has no such delay) | 0.5 | 22 to 50 |
+
+## A hub's leader on a host that slows down
+
+In two runs on 64 × 1 cores, the leader of `hub-a` stayed for 25 s at 90 to 100% beside five followers at 24 to 45%, and was the whole tail. Its machine was 65% busy while calm.
+A slow host inflates the leader's own CPU time, and the cost of a move is calculated from that. So the load seemed to be its own, and no target seemed to have room.
+
+| Option | Result |
+|---|---|
+| The leader's cost as a multiple of a follower's | Rejected by the earlier measurements: that ratio is 2.0 to 3.2, more than the slowdown to detect |
+| A benchmark, or the CPU time of `Apply`, in each report | Not built. It needs a new field, and a spare follower's caches and priority differ from a leader's |
+| A late leader always tries another host | Rejected by reading. Under its own overload it would end on a shared machine |
+| The lower quartile of the last minute's seconds with at least 80% of the present work (chosen) | With the measured loads it leaves in about a second, and stays if its work has grown by 40% (`TestLateHubLeavesAHostThatSlowsDownAndNotItsOwnLoad`) |
+
+A new leader has that history after about 4 s. A follower that needs more CPU time than the median one counts as a slower host; before, it made the leadership seem cheaper there.
+Hosts slowed down about every 25 s, so a ledger regains a move in 20 s instead of a minute. Placement now keeps two followers of such a hub alone: the shared machines had a tenth of a core less room.

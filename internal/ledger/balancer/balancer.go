@@ -73,6 +73,7 @@ type Balancer struct {
 
 	sampler balance.Sampler
 	policy  balance.Balancer
+	history balance.History
 	// lastWriteDuration is that of the log write that ended at the monotonic time lastWriteAt.
 	lastWriteDuration, lastWriteAt time.Duration
 	// tickCommit is a leader's commit index at its previous tick.
@@ -103,6 +104,9 @@ func (b *Balancer) RecordLogWrite(duration time.Duration) {
 
 // RecordBlockDelay reports the time from a block's finality to its Apply or its certificate on a leader.
 func (b *Balancer) RecordBlockDelay(delay time.Duration) { b.blockDelay = max(b.blockDelay, delay) }
+
+// RecordWork reports the statemachine.Result.Work of a block that a leader has applied.
+func (b *Balancer) RecordWork(work int) { b.history.AddWork(work) }
 
 // RecordLeaderChange counts an announced leader against the rate of moves, so that all members agree on what is left.
 func (b *Balancer) RecordLeaderChange(now time.Duration) {
@@ -189,16 +193,10 @@ func (b *Balancer) HandleTick(leader Leader) *group.Member {
 	own.HasOwnHost = b.parts.HasOwnHost != nil && b.parts.HasOwnHost()
 	own.WorkDelay = max(blockDelay, latestRoundTrip-b.usualNetworkDelay)
 	b.usualNetworkDelay += (own.NetworkDelay - b.usualNetworkDelay) / networkDelayTickCount
+	usualUtilization, usualOwnCores := b.history.AddLoad(own.Load, now)
+	own.ExcessUtilization = own.Utilization - usualUtilization
 	followers := b.listCurrentFollowers(previousCommit)
-	var candidates []balance.Candidate
-	for _, peer := range followers {
-		if load := &b.loads[peer.Index]; now < load.expiresAt && b.parts.IsRemote(peer) {
-			// All members do the same work apart from leading.
-			candidate := balance.Candidate{Report: load.report, ID: peer.Index, Cost: balance.EstimateCost(own.OwnCores - load.report.OwnCores)}
-			candidate.NetworkDelay = cmp.Or(load.report.NetworkDelay, load.roundTrip.GetDelay(now))
-			candidates = append(candidates, candidate)
-		}
-	}
+	candidates := b.listCandidates(followers, usualOwnCores)
 	if b.parts.Node.GetTickCount()%loadQueryTickCount == 0 {
 		// The queries' headers announce the move.
 		b.parts.Certifier.SetPreferredSigners(moveSigner(b.parts.Certifier.GetPreferredSigners(), candidates, b.env.Random()))
@@ -225,13 +223,27 @@ func (b *Balancer) HandleTick(leader Leader) *group.Member {
 		b.successor, b.successorExpiresAt = b.group.Members[index], now+balance.MaxSampleAge
 		b.env.Logger().Info("handing over the leadership", "ledger", b.group.Ledger, "successor", b.successor.Name, "cause", cause,
 			"utilization", own.Utilization, "successor_utilization", b.loads[b.successor.Index].report.Utilization,
-			"stolen_fraction", own.StolenFraction, "run_queue_ratio", own.RunQueueRatio,
+			"excess_utilization", own.ExcessUtilization, "stolen_fraction", own.StolenFraction, "run_queue_ratio", own.RunQueueRatio,
 			"network_delay", own.NetworkDelay, "local_delay", own.LocalDelay, "work_delay", own.WorkDelay)
 		b.parts.Subscribers.SendRoster(b.successor)
 		b.sendQuery(b.successor, querySuccessor)
 		b.recordAnnouncement(b.successor)
 	}
 	return nil
+}
+
+// listCandidates returns those of followers that can replace a leader whose process needs ownCores.
+func (b *Balancer) listCandidates(followers []*group.Member, ownCores float64) (candidates []balance.Candidate) {
+	now := b.env.Elapsed()
+	for _, peer := range followers {
+		if load := &b.loads[peer.Index]; now < load.expiresAt && b.parts.IsRemote(peer) {
+			candidate := balance.Candidate{Report: load.report, ID: peer.Index}
+			candidate.NetworkDelay = cmp.Or(load.report.NetworkDelay, load.roundTrip.GetDelay(now))
+			candidates = append(candidates, candidate)
+		}
+	}
+	balance.SetLeadershipCosts(candidates, ownCores)
+	return candidates
 }
 
 func (b *Balancer) queryFollowers(own *balance.Report, latestRoundTrip time.Duration) {

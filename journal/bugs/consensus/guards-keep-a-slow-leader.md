@@ -9,6 +9,6 @@
 **Fix.** The successor of a planned move announces itself to the other members, and only that election counts. A candidate must be no slower than the leader; one that is slower than another candidate only has a small weight.
 A saturated leader moves to a machine with less load of other processes. A leader logs every 5 s why it stays. [The decision](../../decisions/leader-balancing.md#late-leaders) has the quicker moves of the same change.
 
-**Tests.** `TestLeaderLeavesASlowDiskAfterElections`, `TestLoadThatFollowsTheLeadershipMovesItThreeTimes`, `TestSaturatedHolderMovesToLessOtherLoad` and `TestCandidatesThatOutpaceEachOtherAreComparedWithTheHolder`.
+**Tests.** `TestLeaderLeavesASlowDiskAfterElections`, `TestLoadThatFollowsTheLeadershipMovesItAtALimitedRate`, `TestSaturatedHolderMovesToLessOtherLoad` and `TestCandidatesThatOutpaceEachOtherAreComparedWithTheHolder`.
 
 **Cost.** A member of an earlier release does not pass the announcement on, so a mixed group may make more than four moves in a row.
