@@ -37,9 +37,8 @@ func (p *Producer) withChannel(accessed *operation, access func()) {
 	}
 }
 
-// admitOperation reports whether queued may enter batch now, and if so records that it does. batch is nil for the first
-// operation of a transaction. It is the only way into a transaction, so the order of a channel depends on no retry path:
-// one that misplaces a message can only delay the later ones.
+// admitOperation reports whether queued may enter batch now, and if so records that it does. It is the only way into a
+// transaction, so the order of a channel depends on no retry path: one that misplaces a message can only delay the later ones.
 func (p *Producer) admitOperation(queued *operation, batch *transaction) bool {
 	isAdmitted := true
 	p.withChannel(queued, func() {
@@ -67,18 +66,20 @@ func (p *Producer) followsPredecessor(queued *operation, batch *transaction) boo
 	return predecessor.isFinal || ahead != nil && (ahead == batch || p.window.containsTransaction(ahead) && !p.window.hasFence)
 }
 
-// failQueuedOperations removes the queued messages for which their channel has an error, if it has one for the first.
+// failQueuedOperations removes the queued messages for which their channel has an error, if it has one for the first
+// message to any destination.
 func (p *Producer) failQueuedOperations() {
-	if len(p.queue) == 0 || p.getChannelError(p.queue[0]) == nil {
-		return
-	}
-	p.queue = slices.DeleteFunc(p.queue, func(queued *operation) bool {
-		if err := p.getChannelError(queued); err != nil {
-			p.finishOperation(queued, ir.OperationResult{}, err)
-			p.queueBytes -= queued.size
+	for head := range p.queue.iterateHeads() {
+		if p.getChannelError(head) != nil {
+			p.queue.removeOperations(func(queued *operation) bool {
+				if err := p.getChannelError(queued); err != nil {
+					p.finishOperation(queued, ir.OperationResult{}, err)
+				}
+				return queued.isFinal
+			})
+			return
 		}
-		return queued.isFinal
-	})
+	}
 }
 
 func (p *Producer) getChannelError(queued *operation) (err *ir.Error) {
@@ -89,6 +90,10 @@ func (p *Producer) getChannelError(queued *operation) (err *ir.Error) {
 // finishOperation sets the arguments of the callback of final. An error without an effect stops its channel.
 func (p *Producer) finishOperation(final *operation, result ir.OperationResult, err error) {
 	final.result, final.err, final.isFinal = result, err, true
+	if p.options.keepsChannelOrder { // The callback may wait for long behind a message to another destination.
+		final.value, final.transaction = nil, nil
+		p.waitingResultCount++
+	}
 	if err == nil || errors.Is(err, ErrUnknownFate) {
 		return
 	}
@@ -149,6 +154,7 @@ func (p *Producer) takeReportable() []*operation {
 			p.client.channels.commitChange(final.channel)
 		})
 	}
+	p.waitingResultCount -= count
 	reportable := slices.Clone(p.unreported[:count])
 	clear(p.unreported[:count])
 	p.unreported = p.unreported[count:]
@@ -163,18 +169,17 @@ func (p *Producer) resumeChannels(lastIndex uint64) {
 // recordResendProgress advances progressAt to the last progress of the ledger's resends, if p only waits for a
 // recovery. Resends share streams, so that of any channel counts.
 func (p *Producer) recordResendProgress() {
-	if len(p.window.transactions) > 0 || len(p.queue) == 0 {
+	if len(p.window.transactions) > 0 {
 		return
 	}
-	first := p.queue[0]
-	p.withChannel(first, func() {
-		stored, _ := p.client.channels.resentAt.Load(p.ledger)
-		resentAt, _ := stored.(time.Time)
-		// A refusal may be outdated for first, which then needs the next answer.
-		for _, progressAt := range []time.Time{resentAt, first.channel.refusedAt} {
-			if first.channel.IsRecovering() {
-				p.recordProgress(progressAt)
+	for head := range p.queue.iterateHeads() {
+		p.withChannel(head, func() {
+			if head.channel.IsRecovering() {
+				stored, _ := p.client.channels.resentAt.Load(p.ledger)
+				resentAt, _ := stored.(time.Time)
+				p.recordProgress(resentAt)
+				p.recordProgress(head.channel.refusedAt) // A refusal may be outdated for head, which then needs the next answer.
 			}
-		}
-	})
+		})
+	}
 }

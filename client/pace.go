@@ -1,15 +1,18 @@
 package client
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 // A ledger refuses a whole transaction whose client is over its share of a queue ahead, and names the rate that it expects
-// to admit. The producer then sends small transactions at that rate. The functions of this file need Producer.mutex.
+// to admit and the destinations behind that queue. The producer then sends small transactions to those at that rate, and
+// to the others as before. The functions of this file need Producer.mutex.
 
 const (
 	// A transaction has the operations of minPacedBatchDuration, or of the leader's tick interval if that is longer. A
@@ -22,105 +25,144 @@ const (
 	paceDoublingTime, paceTimeout = 1500 * time.Millisecond, 6 * time.Second
 )
 
-// pace is a producer's rate after a refusal with a RetryRate.
+// pace is a producer's rate towards one queue, after a refusal with a RetryRate.
 type pace struct {
-	refusal     *ir.Error
+	// queue is empty, and destinations nil, for the pace of all operations.
+	queue        string
+	destinations destinationSet
+	refusal      *ir.Error
+	// initialRate is the operations per second to destinations at resumeAt.
+	initialRate float64
 	resumeAt    time.Time
 	nextBatchAt time.Time
+}
+
+// paceTable has one pace per queue.
+type paceTable struct {
+	paces []*pace
 	// tickInterval is that of the leader's last heartbeat.
 	tickInterval time.Duration
 }
 
-func (p *pace) getBatchDuration() time.Duration { return max(minPacedBatchDuration, p.tickInterval) }
-
-func (p *pace) recordRefusal(refusal *ir.Error, now time.Time) {
-	if refusal.RetryRate > 0 {
-		p.refusal, p.resumeAt, p.nextBatchAt = refusal, now.Add(refusal.RetryAfter.Std()), time.Time{}
-	}
+func (t *paceTable) getBatchDuration() time.Duration {
+	return max(minPacedBatchDuration, t.tickInterval)
 }
 
-func (p *pace) isActive(now time.Time) bool {
-	return p.refusal != nil && now.Sub(p.resumeAt) < paceTimeout
+// listActive removes the paces that have ended, and returns the others.
+func (t *paceTable) listActive(now time.Time) []*pace {
+	t.paces = slices.DeleteFunc(t.paces, func(p *pace) bool { return now.Sub(p.resumeAt) >= paceTimeout })
+	return t.paces
+}
+
+// recordRefusal sets the pace for the refusal of a transaction with values. It reports whether that spares any destination.
+func (t *paceTable) recordRefusal(refusal *ir.Error, values []ir.Operation, current *registry.Registry, now time.Time) (isScoped bool) {
+	if refusal.RetryRate == 0 {
+		return false
+	}
+	resumeAt := now.Add(refusal.RetryAfter.Std())
+	added := &pace{refusal: refusal, initialRate: float64(refusal.RetryRate), resumeAt: resumeAt, nextBatchAt: resumeAt}
+	destinations := destinationSet{}
+	for _, value := range values {
+		if send, isSend := value.(*ir.Send); isSend && !destinations[send.Destination] && isRefusedDestination(refusal, current, send.Destination) {
+			destinations[send.Destination] = true
+		}
+	}
+	if isScoped = refusal.RetryScope != nil && len(destinations) > 0; isScoped {
+		added.queue, added.destinations = refusal.RetryScope.Queue, destinations
+		added.initialRate *= float64(destinations.countOperations(values)) / float64(len(values))
+	}
+	isSameQueue := func(p *pace) bool { return p.queue == added.queue && (p.destinations != nil) == isScoped }
+	if index := slices.IndexFunc(t.listActive(now), isSameQueue); index < 0 {
+		t.paces = append(t.paces, added)
+	} else {
+		maps.Copy(added.destinations, t.paces[index].destinations) // A refusal names only those of its transaction.
+		t.paces[index] = added
+	}
+	return isScoped
+}
+
+func isRefusedDestination(refusal *ir.Error, current *registry.Registry, destination ir.LedgerID) bool {
+	return refusal.RetryScope == nil || slices.Contains(refusal.RetryScope.Destinations, current.GetLedgerName(destination))
+}
+
+// recordBatch delays the destinations of each pace that values count against.
+func (t *paceTable) recordBatch(values []ir.Operation, now time.Time) {
+	for _, p := range t.listActive(now) {
+		if count := p.destinations.countOperations(values); count > 0 {
+			duration := time.Duration(float64(count) / p.getRate(now) * float64(time.Second))
+			p.nextBatchAt = now.Add(max(duration, t.getBatchDuration()/2))
+		}
+	}
 }
 
 // getRate returns the operations per second of an active pace.
 func (p *pace) getRate(now time.Time) float64 {
 	elapsed := float64(max(now.Sub(p.resumeAt), 0)) / float64(paceDoublingTime)
-	return float64(p.refusal.RetryRate) * math.Exp2(elapsed*elapsed)
+	return p.initialRate * math.Exp2(elapsed*elapsed)
 }
 
 // getOperationCount returns how many operations the rate allows in duration, and at least one.
 func (p *pace) getOperationCount(duration time.Duration, now time.Time) int {
-	if !p.isActive(now) {
-		return math.MaxInt
-	}
 	return int(min(math.Ceil(p.getRate(now)*duration.Seconds()), math.MaxInt32))
-}
-
-func (p *pace) recordBatch(operationCount int, now time.Time) {
-	if p.isActive(now) {
-		duration := time.Duration(float64(operationCount) / p.getRate(now) * float64(time.Second))
-		p.nextBatchAt = now.Add(max(duration, p.getBatchDuration()/2))
-	}
 }
 
 // requeueRefused returns the last transactions to the queue if the ledger has refused every transmission of them, so
 // that their operations are batched again: divided under a pace, and otherwise merged, because a leader that is late has
 // time for few transactions. Their sequences are then used again. That of a key names one transaction.
-func (p *Producer) requeueRefused(now time.Time) {
+func (p *Producer) requeueRefused(now time.Time) (hasRequeued bool) {
 	w := &p.window
 	mayMerge := w.overload != nil && p.options.keepsChannelOrder && len(w.transactions)-w.next > 1
-	if !w.pace.isActive(now) && !mayMerge || p.isResubmission || p.options.keyProducer != (ir.ProducerID{}) {
-		return
+	if len(w.paces.listActive(now)) == 0 && !mayMerge || p.isResubmission || p.options.keyProducer != (ir.ProducerID{}) {
+		return false
 	}
 	first := len(w.transactions)
 	for first > w.next && w.transactions[first-1].isExcluded() && w.transactions[first-1].refusal == nil {
 		first--
 	}
 	if first == len(w.transactions) {
-		return
+		return false
 	}
 	var requeued []*operation
 	for _, refused := range w.transactions[first:] {
 		requeued = append(requeued, refused.operations...)
-		w.lastSequence, w.bytes, p.queueBytes = w.lastSequence-1, w.bytes-refused.size, p.queueBytes+refused.size
+		w.lastSequence, w.bytes = w.lastSequence-1, w.bytes-refused.size
 	}
-	p.queue, w.transactions = append(requeued, p.queue...), slices.Delete(w.transactions, first, len(w.transactions))
+	p.queue.requeueOperations(requeued)
+	if w.transactions = slices.Delete(w.transactions, first, len(w.transactions)); first == w.next {
+		w.scopedResumeAt = time.Time{} // The pace delays the refused destinations.
+	}
+	return true
 }
 
-// checkOverload returns the refusal with which a producer with RefuseWhenOverloaded fails a send, or nil.
-func (p *Producer) checkOverload() *ir.Error {
-	w := &p.window
+// checkOverload returns the refusal with which a producer with RefuseWhenOverloaded fails a send to destination, or nil.
+func (p *Producer) checkOverload(destination ir.LedgerID) *ir.Error {
+	w, now := &p.window, time.Now()
 	if w.overload != nil && w.overload.cause.RetryRate == 0 {
 		return w.overload.cause
 	}
 	// The answers of earlier transactions keep arriving for a finality delay, and say nothing about the refused one.
-	if w.overloadSequence > w.getAcknowledged() && w.lastOverload.RetryRate == 0 && time.Since(w.overloadAt) < 2*maxResendDelay {
+	if w.overloadSequence > w.getAcknowledged() && w.lastOverload.RetryRate == 0 && now.Sub(w.overloadAt) < 2*maxResendDelay {
 		return w.lastOverload
 	}
-	if w.pace.refusal != nil && len(p.queue) >= w.pace.getOperationCount(w.pace.getBatchDuration()+minPacedBatchDuration, time.Now()) {
-		return w.pace.refusal
+	for _, active := range w.paces.listActive(now) {
+		if active.destinations.hasDestination(destination) &&
+			p.queue.countOperations(active.destinations) >= active.getOperationCount(w.paces.getBatchDuration()+minPacedBatchDuration, now) {
+			return active.refusal
+		}
 	}
-	if w.lastOverload != nil && time.Since(w.overloadAt) < overloadMemory && p.isOldestOverdue() {
+	if w.lastOverload != nil && now.Sub(w.overloadAt) < overloadMemory && p.isOldestOverdue(destination) &&
+		isRefusedDestination(w.lastOverload, p.client.Registry(), destination) {
 		return w.lastOverload
 	}
 	return nil
 }
 
-// isOldestOverdue reports whether the oldest unanswered operation has waited maxAnswerDelay beyond the finality delay.
-func (p *Producer) isOldestOverdue() bool {
-	oldest := p.findOldestOperation()
-	return oldest != nil && time.Since(oldest.acceptedAt) > p.client.Registry().GetLedger(p.ledger).FinalityDelay.Std()+maxAnswerDelay
-}
-
-// findOldestOperation returns the oldest unanswered operation, or nil.
-func (p *Producer) findOldestOperation() *operation {
-	oldest := p.queue
+// isOldestOverdue reports whether the oldest operation ahead of a send to destination has waited maxAnswerDelay beyond
+// the finality delay.
+func (p *Producer) isOldestOverdue(destination ir.LedgerID) bool {
+	ahead := p.queue.openQueue(destination).operations
 	if len(p.window.transactions) > 0 {
-		oldest = p.window.transactions[0].operations
+		ahead = p.window.transactions[0].operations
 	}
-	if len(oldest) == 0 {
-		return nil
-	}
-	return oldest[0]
+	return len(ahead) > 0 && time.Since(ahead[0].acceptedAt) > p.client.Registry().GetLedger(p.ledger).FinalityDelay.Std()+maxAnswerDelay
 }

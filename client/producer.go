@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/fallowmere/hopgate/client/internal/ordering"
@@ -17,18 +15,22 @@ import (
 // maxStallTimeout is below ir.DefaultValidity, so a transaction is never signed twice.
 const maxStallTimeout = 30 * time.Minute
 
+// maxWaitingResults bounds the results whose callbacks wait for that of an earlier message to another destination.
+const maxWaitingResults = 1 << 19
+
 // ProducerOptions configure a Producer. The zero value is valid.
 type ProducerOptions struct {
 	// BatchInterval is the shortest time between transactions that are not full. By default a busy producer sends
 	// one just before each of the ledger's blocks, and any other producer at most one per 20 ms.
 	BatchInterval time.Duration
-	// BufferBytes bounds the messages that are not in a transaction yet. The default is 16 MiB.
+	// BufferBytes bounds the messages that are not in a transaction yet. The default is 16 MiB. Those that wait
+	// for a congested destination take no space from the messages to other destinations.
 	BufferBytes int
 	// RefuseWhenFull makes Send fail with ir.CodeOverloaded, instead of blocking, while the buffer is full.
 	RefuseWhenFull bool
 	// RefuseWhenOverloaded makes Send fail at once with the ledger's ir.CodeOverloaded or
-	// ir.CodeRateLimited while the ledger refuses this producer's transactions. It bounds the backlog
-	// of an open-loop sender. It is off because buffering hides a short overload (journal/decisions/overload.md).
+	// ir.CodeRateLimited while the ledger refuses this producer's transactions to that destination. It bounds
+	// the backlog of an open-loop sender. It is off because buffering hides a short overload (journal/decisions/overload.md).
 	RefuseWhenOverloaded bool
 	// ContinueAfterRefusal lets an ordered channel continue past a message that failed without an
 	// effect. It suits a sender whose messages supersede each other. It is off because the gap cannot be
@@ -58,6 +60,8 @@ type operation struct {
 	// channel and message are set for an ordered message of a producer with keepsChannelOrder.
 	channel *channelEntry
 	message ordering.Message
+	// queueIndex orders the operations of a sendQueue by age.
+	queueIndex uint64
 	// transaction is the last one that the operation has entered, or nil.
 	transaction *transaction
 	// pendingGroup is the result of pendingSends.addSend in Producer.Send, or nil.
@@ -70,8 +74,9 @@ type operation struct {
 	isFinal bool
 }
 
-// Producer saves messages on one ledger, once each and in the order of the calls of Send. It
-// batches them into transactions and keeps many transactions in flight. It is safe for concurrent use.
+// Producer saves messages on one ledger, once each and in the order of the calls of Send, except that messages to other
+// destinations pass those that a limit delays. It batches them into transactions and keeps many transactions in flight.
+// It is safe for concurrent use.
 type Producer struct {
 	client  *Client
 	ledger  ir.LedgerID
@@ -84,20 +89,19 @@ type Producer struct {
 	stopped  chan struct{}
 	// wake tells the transmitting goroutine that its state changed.
 	wake chan struct{}
-	// pacedUntil is the end of window.pace in Unix nanoseconds, for readers without the mutex.
-	pacedUntil atomic.Int64
 
-	mutex      sync.Mutex
-	queue      []*operation
-	queueBytes int
-	window     window
+	mutex  sync.Mutex
+	queue  sendQueue
+	window window
 	// ledgerScope is from the last heartbeat. It is set from rules version 4 on.
 	ledgerScope scope
 	// sender identifies the producer to its ordered channels.
 	sender ordering.Producer
 	// unreported has the accepted operations whose callbacks are not due yet. It needs keepsChannelOrder.
 	unreported []*operation
-	throttle   throttle
+	// waitingResultCount of them are final.
+	waitingResultCount int
+	throttle           throttle
 	// hasSavedOrdered is set once a message with a channel is saved.
 	hasSavedOrdered bool
 	// acceptedCount minus finishedCount operations are queued or in flight.
@@ -209,15 +213,18 @@ func (p *Producer) enqueue(ctx context.Context, accepted *operation) error {
 		p.window.overload = nil // No answer would end it.
 	}
 	if p.options.RefuseWhenOverloaded && !p.closed {
-		if refusal := p.checkOverload(); refusal != nil {
+		if refusal := p.checkOverload(getDestination(accepted.value)); refusal != nil {
 			unsent := *refusal
 			unsent.Detail = "the message was not sent: " + refusal.Detail
 			return &unsent
 		}
 		accepted.acceptedAt = time.Now()
 	}
-	for !p.closed && len(p.queue) > 0 && p.queueBytes+accepted.size > p.options.BufferBytes {
-		if p.options.RefuseWhenFull {
+	for !p.closed && (!p.hasBufferSpace(accepted) || p.waitingResultCount >= maxWaitingResults) {
+		if p.options.RefuseWhenFull && p.waitingResultCount >= maxWaitingResults {
+			return ir.Errorf(ir.CodeOverloaded, "the producer holds %d results behind a delayed message, and the message was not sent; "+
+				"send more slowly to the congested destination", p.waitingResultCount)
+		} else if p.options.RefuseWhenFull {
 			return ir.Errorf(ir.CodeOverloaded, "the producer's buffer of %d bytes is full, and the message was not sent; send more slowly or raise BufferBytes",
 				p.options.BufferBytes)
 		}
@@ -236,10 +243,10 @@ func (p *Producer) enqueue(ctx context.Context, accepted *operation) error {
 	if p.acceptedCount == p.finishedCount {
 		p.progressAt = time.Now()
 	}
-	p.queue = append(p.queue, accepted)
-	p.queueBytes += accepted.size
+	isFirst := p.queue.pushOperation(accepted)
 	p.acceptedCount++
-	if len(p.queue) == 1 || p.hasFullBatch() {
+	hasLimits := len(p.window.paces.paces) > 0 || p.throttle.rate > 0
+	if p.queue.count == 1 || isFirst && hasLimits || p.isFullBatch(p.queue.count, p.queue.bytes) {
 		p.wakeTransmitter()
 	}
 	return nil
@@ -249,14 +256,13 @@ func (p *Producer) enqueue(ctx context.Context, accepted *operation) error {
 func (p *Producer) withdraw(withdrawn *operation) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	index := slices.Index(p.queue, withdrawn)
-	if index >= 0 {
-		p.queue = slices.Delete(p.queue, index, index+1)
-		p.queueBytes -= withdrawn.size
-		p.finishedCount++
-		p.signalChange()
+	count := p.queue.count
+	if p.queue.removeOperations(func(queued *operation) bool { return queued == withdrawn }); p.queue.count == count {
+		return false
 	}
-	return index >= 0
+	p.finishedCount++
+	p.signalChange()
+	return true
 }
 
 // Flush waits until the callbacks of all messages accepted so far have returned. The ordered channels

@@ -26,8 +26,10 @@ type throttle struct {
 	rate       int
 	adjustedAt time.Time
 	// destinations has those of the messages that were refused since rate was last 0.
-	destinations map[ir.LedgerID]bool
-	// nextBatchAt is when the rate allows another transaction.
+	destinations destinationSet
+	// nextLimitedAt is when rate allows more messages to destinations.
+	nextLimitedAt time.Time
+	// nextBatchAt is when the ledger's own limit allows another transaction.
 	nextBatchAt time.Time
 	// hasLinkShareRefusal is set from the first such refusal on. The messages that queue behind one can exceed the
 	// ledger's limit although the calls of Send did not, so the producer then paces and repeats unordered ones too.
@@ -39,12 +41,6 @@ func (t *throttle) addRefused(key channelKey, refused *operation, refusal *ir.Er
 		t.channels = map[channelKey]bool{}
 	}
 	t.refused, t.channels[key], t.lastRefusal = append(t.refused, refused), true, refusal
-}
-
-// limitsOperation reports whether value counts against rate.
-func (t *throttle) limitsOperation(value ir.Operation) bool {
-	send, isSend := value.(*ir.Send)
-	return isSend && t.destinations[send.Destination]
 }
 
 func (t *throttle) takeRefused() []*operation {
@@ -61,34 +57,21 @@ func (p *Producer) getRateLimit() int {
 	return int(p.client.Registry().GetLedger(p.ledger).RateLimit)
 }
 
-// getMaxBatchLength leaves half of a burst of one second to jitter, at the ledger's limit and at the throttle's rate.
+// getMaxBatchLength leaves half of a burst of one second at the ledger's limit to jitter.
 func (p *Producer) getMaxBatchLength() int {
-	maxLength := min(cmp.Or((p.getRateLimit()+1)/2, ir.MaxOperations), ir.MaxOperations)
-	limitedCount := 0
-	for index, queued := range p.queue[:min(maxLength, len(p.queue))] {
-		if p.throttle.limitsOperation(queued.value) {
-			if limitedCount++; limitedCount > (p.throttle.rate+1)/2 {
-				return index
-			}
-		}
-	}
-	return maxLength
+	return min(cmp.Or((p.getRateLimit()+1)/2, ir.MaxOperations), ir.MaxOperations)
 }
 
-// chargeSendRate delays the transaction after batch, which starts at now.
+// chargeSendRate delays the messages after batch, which starts at now.
 func (p *Producer) chargeSendRate(batch *transaction, now time.Time) {
-	var delay time.Duration
-	for _, value := range batch.Operations {
-		if p.throttle.limitsOperation(value) {
-			delay += time.Second / time.Duration(p.throttle.rate)
+	t := &p.throttle
+	if t.rate > 0 {
+		if count := t.destinations.countOperations(batch.Operations); count > 0 {
+			t.nextLimitedAt = now.Add(time.Duration(count) * time.Second / time.Duration(t.rate))
 		}
 	}
-	limit := p.getRateLimit()
-	if limit > 0 && (p.throttle.hasLinkShareRefusal || slices.ContainsFunc(batch.Operations, isOrderedSend)) {
-		delay = max(delay, time.Duration(len(batch.Operations))*time.Second/time.Duration(limit))
-	}
-	if delay > 0 {
-		p.throttle.nextBatchAt = now.Add(delay)
+	if limit := p.getRateLimit(); limit > 0 && (t.hasLinkShareRefusal || slices.ContainsFunc(batch.Operations, isOrderedSend)) {
+		t.nextBatchAt = now.Add(time.Duration(len(batch.Operations)) * time.Second / time.Duration(limit))
 	}
 }
 
@@ -136,15 +119,12 @@ func (p *Producer) requeueRateLimited() {
 		return
 	}
 	refused := t.takeRefused()
-	for _, requeued := range refused {
-		p.queueBytes += requeued.size
-	}
-	if p.queue = slices.Concat(refused, p.queue); t.lastRefusal.Code != ir.CodeRateLimited {
+	if p.queue.requeueOperations(refused); t.lastRefusal.Code != ir.CodeRateLimited {
 		return // See isFencedByOtherChannel.
 	}
 	p.adjustSendRate(true)
 	if t.destinations == nil {
-		t.destinations = map[ir.LedgerID]bool{}
+		t.destinations = destinationSet{}
 	}
 	for _, requeued := range refused {
 		t.destinations[requeued.value.(*ir.Send).Destination] = true

@@ -94,14 +94,16 @@ func (c *Client) runResendGroup(ledger ir.LedgerID, group *resendGroup) {
 	backoff := maxResendDelay
 	for running := c.resends.takeAdded(ledger, group, nil); len(running) > 0; {
 		sample := c.getIncarnationSample(ledger) // builder receives no heartbeat.
-		builder.queue, builder.ledgerScope = nil, scope{isSet: sample.acceptsScopes, incarnation: sample.incarnation}
+		builder.queue, builder.ledgerScope = sendQueue{}, scope{isSet: sample.acceptsScopes, incarnation: sample.incarnation}
 		for _, resend := range running {
-			builder.queue = append(builder.queue, resend.messages[:resend.batchLength]...)
+			for _, message := range resend.messages[:resend.batchLength] {
+				builder.queue.pushOperation(message)
+			}
 			c.channels.updateChannel(resend.key, func(entry *channelEntry) { resend.attempt = entry.BeginAttempt() })
 		}
-		batch := builder.takeBatch(time.Now())
+		batch := builder.takeBatch(nil, time.Now())
 		builder.window.push(batch)
-		running[0].batchLength -= len(builder.queue) // Only a group with one channel can exceed a transaction.
+		running[0].batchLength -= builder.queue.count // Only a group with one channel can exceed a transaction.
 		final := c.awaitFinalFates(ledger, builder.window.transactions, false)
 		if c.lifetime.Err() != nil {
 			return

@@ -123,7 +123,7 @@ func (p *Producer) runSession(current *connection, onLeader func()) *replicaErro
 	defer p.mutex.Unlock()
 	if !isEndedByClient && failure.isOverloadRefusal() {
 		for tag, refused := range s.unanswered {
-			p.window.recordRefusal(refused, tag, failure.cause)
+			p.window.recordRefusal(refused, tag, failure.cause, p.client.Registry())
 		}
 	}
 	if code := failure.cause.Code; !isEndedByClient && (code == ir.CodeOverloaded || code == ir.CodeRateLimited) {
@@ -157,7 +157,7 @@ func (p *Producer) handleResponse(s *session, response *hopgatev1.SubmitStreamRe
 		p.recordHeartbeat(response)
 		p.mutex.Lock()
 		s.batches.recordTick(decodeTick(response))
-		p.window.pace.tickInterval = s.batches.tick.interval
+		p.window.paces.tickInterval = s.batches.tick.interval
 		p.mutex.Unlock()
 		p.client.observeRevision(p.ledger, response.Revision)
 		p.client.startPoll(p.ledger)
@@ -177,7 +177,7 @@ func (p *Producer) handleResponse(s *session, response *hopgatev1.SubmitStreamRe
 	}
 	delete(s.unanswered, response.Tag)
 	if failure != nil {
-		p.window.recordRefusal(transmitted, response.Tag, failure.cause)
+		p.window.recordRefusal(transmitted, response.Tag, failure.cause, p.client.Registry())
 		if failure.isRateLimitWait() {
 			p.recordProgress(time.Now().Add(failure.cause.RetryAfter.Std()))
 		}
@@ -306,9 +306,8 @@ func (p *Producer) finishRefused() {
 	var requeued []*operation
 	for _, later := range p.resetWindow(oldest.refusal)[1:] {
 		requeued = append(requeued, later.operations...)
-		p.queueBytes += later.size
 	}
-	p.queue = append(requeued, p.queue...)
+	p.queue.requeueOperations(requeued)
 	p.requeueRateLimited()
 	for _, refused := range oldest.operations {
 		p.finishOperation(refused, ir.OperationResult{}, oldest.refusal)
@@ -332,7 +331,7 @@ func (p *Producer) abandonAll(cause error) {
 		p.abandonTransaction(abandoned, cause, !hasUnusedSequence)
 		finished = append(finished, abandoned.operations...)
 	}
-	for _, unsent := range p.queue {
+	p.queue.removeOperations(func(unsent *operation) bool {
 		err := cause
 		p.withChannel(unsent, func() {
 			if unsent.channel.IsRecovering() {
@@ -340,9 +339,9 @@ func (p *Producer) abandonAll(cause error) {
 			}
 		})
 		p.finishOperation(unsent, ir.OperationResult{}, err)
-	}
-	finished = append(finished, p.queue...)
-	p.queue, p.queueBytes = nil, 0
+		finished = append(finished, unsent)
+		return true
+	})
 	if !p.isResubmission {
 		p.startResubmission(transactions) // Under the mutex, so no later message is admitted first.
 	}

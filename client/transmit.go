@@ -21,32 +21,34 @@ type session struct {
 	batches    batchTimer
 }
 
-func (p *Producer) hasFullBatch() bool {
-	return len(p.queue) >= ir.MaxOperations || p.queueBytes >= min(maxBatchBytes, p.options.BufferBytes/2)
+func (p *Producer) isFullBatch(count, bytes int) bool {
+	return count >= ir.MaxOperations || bytes >= max(min(maxBatchBytes, p.options.BufferBytes/2), 1)
 }
 
-// takeBatch moves operations from the queue into a new transaction. Their channels must admit the first one.
-func (p *Producer) takeBatch(now time.Time) *transaction {
-	maxCount := min(len(p.queue), p.getMaxBatchLength(), p.window.pace.getOperationCount(p.window.pace.getBatchDuration(), now))
-	batch := &transaction{ClientTransaction: ir.ClientTransaction{
-		Ledger: p.ledger, Sender: p.client.Name(), Operations: make([]ir.Operation, 0, maxCount),
-	}}
-	for _, queued := range p.queue[:cap(batch.Operations)] {
-		if batch.size > 0 && (batch.size+queued.size > maxBatchBytes || !p.admitOperation(queued, batch)) {
-			break
+// takeBatch moves the oldest operations that limits allow from the queue into a new transaction, up to the first one
+// that its channel does not admit. It returns nil if there is none.
+func (p *Producer) takeBatch(limits batchLimits, now time.Time) *transaction {
+	maxCount := min(p.queue.count, p.getMaxBatchLength())
+	batch := &transaction{ClientTransaction: ir.ClientTransaction{Ledger: p.ledger, Sender: p.client.Name()}}
+	if len(limits) == 0 {
+		batch.operations = make([]*operation, 0, maxCount)
+	}
+	p.queue.takeOperations(limits.holdsDestination, func(queued *operation) bool {
+		if len(batch.operations) == maxCount || batch.size > 0 && batch.size+queued.size > maxBatchBytes || !p.admitOperation(queued, batch) {
+			return false
 		}
-		batch.Operations = append(batch.Operations, queued.value)
-		batch.size += queued.size
-		queued.transaction = batch
+		limits.chargeOperation(getDestination(queued.value))
+		batch.operations, batch.size, queued.transaction = append(batch.operations, queued), batch.size+queued.size, batch
+		return true
+	})
+	if len(batch.operations) == 0 {
+		return nil
+	}
+	batch.Operations = make([]ir.Operation, len(batch.operations))
+	for index, taken := range batch.operations {
+		batch.Operations[index] = taken.value
 	}
 	p.dateTransaction(&batch.ClientTransaction, now)
-	count := len(batch.Operations)
-	batch.operations = p.queue[:count:count]
-	p.queue = p.queue[count:]
-	p.queueBytes -= batch.size
-	if len(p.queue) == 0 {
-		p.queue = nil
-	}
 	p.signalChange()
 	return batch
 }
@@ -57,41 +59,39 @@ func (p *Producer) selectTransmission(s *session) (*transaction, uint64, time.Du
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now, w := time.Now(), &p.window
-	if w.pace.isActive(now) {
-		p.pacedUntil.Store(w.pace.resumeAt.Add(paceTimeout).UnixNano())
+	if p.requeueRefused(now) {
+		s.batches.dueAt = now // The operations that no pace delays may still reach their tick.
+		p.signalChange()
 	}
-	p.requeueRefused(now)
 	if len(p.throttle.refused) > 0 {
 		p.requeueRateLimited()
 	}
 	p.failQueuedOperations()
-	if delay := w.resumeAt.Sub(now); delay > 0 {
+	if delay := max(w.resumeAt.Sub(now), w.scopedResumeAt.Sub(now)); delay > 0 {
 		return nil, 0, delay
 	}
 	if p.recordResendProgress(); p.hasNoProgressFor(p.options.StallTimeout) {
 		return nil, 0, minResendDelay // The session is about to end, which would give a transmission an unknown fate.
 	}
 	if w.next == len(w.transactions) {
-		if len(p.queue) == 0 || w.isFull() || p.awaitsRefusals() {
+		if p.queue.count == 0 || w.isFull() || p.awaitsRefusals() {
 			return nil, 0, 0
 		}
-		if delay := s.batches.getDelay(now, len(w.transactions) == 0); delay > 0 && !p.hasFullBatch() && !w.pace.isActive(now) {
+		limits := p.listBatchLimits(now)
+		if delay := max(p.getBatchDelay(limits, &s.batches, now), p.throttle.nextBatchAt.Sub(now)); delay > 0 {
 			return nil, 0, delay
-		}
-		if delay := max(p.throttle.nextBatchAt.Sub(now), w.pace.nextBatchAt.Sub(now)); delay > 0 {
-			return nil, 0, delay
-		}
-		if !p.admitOperation(p.queue[0], nil) {
-			return nil, 0, minResendDelay
 		}
 		if p.options.keepsChannelOrder && len(w.transactions) == 0 && w.hasStarted() &&
 			p.client.getReconciliation(p.ledger).firstAt.After(w.startedAt) {
 			w.reset() // The restored ledger would refuse the old ID, which would stop the reconciled channels.
 		}
+		batch := p.takeBatch(limits, now)
+		if batch == nil {
+			return nil, 0, minResendDelay
+		}
 		s.batches.recordBatch(now)
-		batch := p.takeBatch(now)
 		p.chargeSendRate(batch, now)
-		w.pace.recordBatch(len(batch.Operations), now)
+		w.paces.recordBatch(batch.Operations, now)
 		w.push(batch)
 	}
 	selected := w.transactions[w.next]

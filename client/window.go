@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 const (
@@ -55,13 +56,15 @@ type window struct {
 	next        int
 	resumeAt    time.Time
 	resendDelay time.Duration
+	// scopedResumeAt is resumeAt after a refusal that names destinations. It ends when the transaction is divided.
+	scopedResumeAt time.Time
 	// overload is the latest refusal for load since the last answer, or nil.
 	overload *replicaError
 	// lastOverload is the latest refusal for load, which hit overloadSequence at overloadAt. An answer does not clear it.
 	lastOverload     *ir.Error
 	overloadSequence uint64
 	overloadAt       time.Time
-	pace             pace
+	paces            paceTable
 }
 
 func (w *window) isFull() bool {
@@ -117,7 +120,7 @@ func (w *window) rewind(index int) {
 }
 
 // recordRefusal handles the refusal of the transmission of refused with tag.
-func (w *window) recordRefusal(refused *transaction, tag uint64, refusal *ir.Error) {
+func (w *window) recordRefusal(refused *transaction, tag uint64, refusal *ir.Error, current *registry.Registry) {
 	refused.unrefusedCount--
 	if refused.tag != tag || refused.results != nil {
 		return
@@ -126,8 +129,11 @@ func (w *window) recordRefusal(refused *transaction, tag uint64, refusal *ir.Err
 	case ir.CodeOverloaded, ir.CodeRateLimited:
 		w.overload = &replicaError{cause: refusal, answered: true}
 		w.lastOverload, w.overloadSequence, w.overloadAt = refusal, refused.Sequence, time.Now()
-		w.pace.recordRefusal(refusal, time.Now())
 		w.rewind(int(refused.Sequence - w.transactions[0].Sequence))
+		if w.paces.recordRefusal(refusal, refused.Operations, current, time.Now()) {
+			w.scopedResumeAt = time.Now().Add(max(minResendDelay, refusal.RetryAfter.Std()))
+			return
+		}
 	case ir.CodeSequenceGap, ir.CodeNotLeader:
 		w.rewind(0)
 	default:
@@ -146,7 +152,7 @@ func (w *window) reset() []*transaction {
 	if w.producer.IsResending() {
 		producer = producer.MarkResending()
 	}
-	*w = window{producer: producer, pace: w.pace}
+	*w = window{producer: producer, paces: w.paces}
 	return removed
 }
 
