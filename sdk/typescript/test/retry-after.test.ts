@@ -1,22 +1,35 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setImmediate } from "node:timers/promises";
 import type { Confirmation } from "../src/client/confirmation.js";
 import { convertRpcError, type Endpoint } from "../src/client/endpoint.js";
 import { ReplicaSet } from "../src/client/failover.js";
 
 const RETRY_AFTER_MS = 640;
 
-/** Returns a refusal with `code` in field 1 and RETRY_AFTER_MS in field 5. */
-function createRefusal(code: string) {
-  const encoded = Buffer.concat([Uint8Array.of(0x0a, code.length), Buffer.from(code), Uint8Array.of(0x28, 0x80, 0x05)]);
+/** Returns a refusal with `code` in field 1 and RETRY_AFTER_MS in field 5. `destination` is its queue in field 7 and its destination in field 8. */
+function createRefusal(code: string, destination = "") {
+  const encodeText = (field: number, text: string) => (text ? [Uint8Array.of((field << 3) | 2, text.length), Buffer.from(text)] : []);
+  const encoded = Buffer.concat([
+    ...encodeText(1, code),
+    Uint8Array.of(0x28, 0x80, 0x05),
+    ...encodeText(7, destination),
+    ...encodeText(8, destination),
+  ]);
   return convertRpcError({ code: "resource_exhausted", details: [{ type: "hopgate.v1.Error", value: encoded.toString("base64") }] });
 }
 
 /** Returns replicas of which the first refuses one write. `calls` gets the name and the time of each call. */
 function createReplicas(requestTimeoutMs: number, calls: [string, number][], code = "overloaded"): ReplicaSet {
+  return createReplicaSet(requestTimeoutMs, (name) =>
+    calls.push([name, performance.now()]) === 1 ? Promise.reject(createRefusal(code)) : Promise.resolve("saved"),
+  );
+}
+
+function createReplicaSet(requestTimeoutMs: number, answer: (replicaName: string, transaction: string) => Promise<string>): ReplicaSet {
   const endpoints = ["leader", "follower"].map((name) => ({
     name,
-    call: () => (calls.push([name, performance.now()]) === 1 ? Promise.reject(createRefusal(code)) : Promise.resolve("saved")),
+    call: (_: string, request: { transaction: string }) => answer(name, Buffer.from(request.transaction, "base64").toString()),
   }));
   const confirmation = { checkAnswer: (_: string, answer: Promise<unknown>) => answer };
   return new ReplicaSet(
@@ -45,4 +58,26 @@ test("a write whose timeout ends before the time to retry fails with that time",
 
 test("a write waits for a link's rate limit beyond its timeout", async () => {
   assert.equal(await createReplicas(100, [], "rate_limited").submit(Uint8Array.of(1), 0), "saved");
+});
+
+test("writes that wait for one destination delay no write to another", async () => {
+  const saved: string[] = [];
+  const replicas = createReplicaSet(10_000, (_, destination) =>
+    destination === "b" && saved.length === 0 ? Promise.reject(createRefusal("overloaded", "b")) : Promise.resolve(String(saved.push(destination))),
+  );
+  const submitTo = (destination: string) => replicas.submit(Buffer.from(destination), 0, false, [destination]);
+  await Promise.all([...Array.from({ length: 2000 }, () => submitTo("b")), submitTo("c")]);
+  assert.deepEqual([saved[0], saved.length], ["c", 2001]);
+});
+
+test("a write to a congested destination waits behind the earlier ones without a try", async () => {
+  const tried: string[] = [];
+  const replicas = createReplicaSet(3_600_000, (_, transaction) =>
+    tried.push(transaction.slice(0, 5)) === 1 ? Promise.reject(createRefusal("overloaded", "b")) : Promise.resolve("saved"),
+  );
+  const submitLarge = (prefix: string) => replicas.submit(Buffer.from(prefix.padEnd(5 * 2 ** 20)), 0, false, ["b"]);
+  const first = submitLarge("first");
+  await replicas.submit(Buffer.from("other"), 0, false, ["c"]).then(() => setImmediate());
+  await Promise.all([first, submitLarge("later")]);
+  assert.deepEqual(tried, ["first", "other", "first", "later"]);
 });

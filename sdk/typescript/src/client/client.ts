@@ -385,13 +385,14 @@ export class Client {
     const getRecord = () => this.#registry.resolveLedger(ledgerName);
     const getSigningTime = ({ sequence }: Producer) => this.#clocks.getSigningTime(ledger.id, sequence, this.#scopes.acceptsScopes(getRecord()));
     const generated = firstProducer.key?.generated;
+    const destinations = [...new Set(messages.map(({ destination }) => destination))];
     let signedAtMs = 0;
     const createSubmission = (producer: Producer, encoded: Uint8Array[]) => {
       const timeMs = (signedAtMs = getSigningTime(producer));
       const scope = this.#scopes.selectScope(getRecord(), producer);
       const transaction = signTransaction(this.#registry.network, this.credentials, ledger.id, producer, encoded, timeMs, scope);
       const fetchResponse = async () =>
-        (await (await this.#awaitReplicas(ledger)).submit(transaction, ledger.finality_delay_ms, isInboxCall)) as Responses["Submit"];
+        (await (await this.#awaitReplicas(ledger)).submit(transaction, ledger.finality_delay_ms, isInboxCall, destinations)) as Responses["Submit"];
       const renew = async (retained: Uint8Array[]): Promise<Submission | undefined> => {
         await this.#pollReplicas(ledger);
         return this.#clocks.estimateMaxTime(ledger.id) < timeMs + PRODUCER_RETENTION_MS ? createSubmission(producer, retained) : undefined;

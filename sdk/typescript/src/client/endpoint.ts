@@ -12,12 +12,15 @@ const MAX_TIMEOUT_EXTENSIONS = 8;
 /** Node.js counts queued request bodies, and refuses responses above its default of 10 MB. */
 const MAX_SESSION_MEGABYTES = 1024;
 const END_STREAM_FLAG = 2;
-const RETRY_AFTER_FIELD = 5;
+const [RETRY_AFTER_FIELD, RETRY_QUEUE_FIELD, RETRY_DESTINATIONS_FIELD] = [5, 7, 8];
 /** OpenSSL's codes for a certificate of another authority. */
 const UNTRUSTED_CODES: unknown[] = ["UNABLE_TO_VERIFY_LEAF_SIGNATURE", "CERT_SIGNATURE_FAILURE"];
 
 /** A failed exchange with one replica. */
 export class ReplicaError extends HopgateError {
+  /** The queue for which a write was refused, and the destinations of the write that cross it. It is undefined if every write must wait. */
+  retryScope?: { queue: string; destinations: string[] };
+
   /** `mayHaveEffect` is set if the replica may have accepted the request. `leader` is its hint with `not_leader`. */
   constructor(
     code: string,
@@ -43,9 +46,11 @@ export function convertRpcError({ code, message = "", details }: RpcError): Repl
   const reader = new Reader(Buffer.from(details?.find(({ type }) => type === "hopgate.v1.Error")?.value ?? "", "base64"));
   const texts: (string | undefined)[] = [];
   const numbers: (number | undefined)[] = [];
+  const destinations: string[] = [];
   while (reader.remaining > 0) {
     const tag = reader.readByte();
     if ((tag & 7) === 0) numbers[tag >> 3] = Number(reader.readUint());
+    else if (tag >> 3 === RETRY_DESTINATIONS_FIELD) destinations.push(decodeText(reader.readBytes()));
     else texts[tag >> 3] = decodeText(reader.readBytes());
   }
   // Connect also gives `invalid_argument` to a request that a broken connection truncated.
@@ -54,6 +59,7 @@ export function convertRpcError({ code, message = "", details }: RpcError): Repl
   const [, hopgateCode = defaultCode, , detail = message, leader] = texts;
   const error = new ReplicaError(hopgateCode, detail, hopgateCode === "unavailable" || hopgateCode === "internal", leader);
   error.retryAfterMs = numbers[RETRY_AFTER_FIELD] ?? 0;
+  if (destinations.length > 0) error.retryScope = { queue: texts[RETRY_QUEUE_FIELD] ?? "", destinations };
   return error;
 }
 

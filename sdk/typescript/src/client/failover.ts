@@ -28,6 +28,10 @@ export function isRetryable(error: unknown): error is HopgateError {
   return error instanceof HopgateError && RETRYABLE_CODES.includes(error.code);
 }
 
+function sleepAfterRefusal(refusal: HopgateError): Promise<void> {
+  return sleep(refusal.retryAfterMs + randomInt(MAX_OVERLOAD_DELAY_MS));
+}
+
 export interface Timeouts {
   /** How long a replica may be silent before the next one is tried. The default is 1,000. */
   failoverTimeoutMs: number;
@@ -40,12 +44,34 @@ export interface PollResult {
   isConfirmed: boolean;
 }
 
+interface CallHooks {
+  /** Its exception ends the call. */
+  onFailure?: (error: ReplicaError) => void;
+  /** Runs before each try, and resolves to a function that runs after it. Its wait does not count towards the timeout. */
+  acquireSlot?: () => Promise<() => void>;
+}
+
+/** Moves a write, which `cause` has refused, to the limiter of `queue`. */
+class QueueRefusal extends Error {
+  constructor(
+    override readonly cause: ReplicaError,
+    readonly queue: string,
+  ) {
+    super(cause.message);
+  }
+}
+
 /** The replicas of one ledger. */
 export class ReplicaSet {
   /** The index of the replica that is tried first. */
   #preferredIndex = 0;
   readonly #writes = new RequestLimiter(MAX_CONCURRENT_WRITES, isRetryable);
-  /** A send keeps its slot while it waits for a link. The inbox's calls send nothing, and a worker's lease depends on them. */
+  /**
+   * The writes that wait for a congested queue, by its name. They have a slot of `#writes` only during a try, and so delay no write to
+   * another destination. Later writes to `destinations` wait behind them.
+   */
+  readonly #congestedQueues = new Map<string, { limiter: RequestLimiter; destinations: Set<string> }>();
+  /** A write keeps its slot while it waits for its source. The inbox's calls send nothing, and a worker's lease depends on them. */
   readonly #inboxCalls = new RequestLimiter(MAX_CONCURRENT_INBOX_CALLS, isRetryable);
   readonly #reads = new RequestLimiter(MAX_CONCURRENT_READS, isRetryable);
 
@@ -81,14 +107,22 @@ export class ReplicaSet {
     await sleep(Math.min(failureCount * BACKOFF_STEP_MS, MAX_BACKOFF_MS));
   }
 
-  async #call(method: string, request: object, delayMs: number, onFailure?: (error: ReplicaError) => void): Promise<unknown> {
+  async #call(method: string, request: object, delayMs: number, { onFailure, acquireSlot }: CallHooks = {}): Promise<unknown> {
     const timeoutMs = this.timeouts.requestTimeoutMs + delayMs;
     let deadline = performance.now() + timeoutMs;
     for (let failureCount = 0; ; failureCount++) {
-      const endpoint = this.#selectEndpoint();
+      const [queuedAt, releaseSlot] = [performance.now(), acquireSlot && (await acquireSlot())];
+      deadline += performance.now() - queuedAt;
+      let endpoint: Endpoint | undefined;
       try {
-        return await this.confirmation.checkAnswer(endpoint.name, endpoint.call(method, request, this.#getTimeout(failureCount) + delayMs));
+        endpoint = this.#selectEndpoint();
+        const answer = endpoint.call(method, request, this.#getTimeout(failureCount) + delayMs);
+        return await this.confirmation.checkAnswer(endpoint.name, answer).finally(releaseSlot);
       } catch (error) {
+        if (!endpoint) {
+          releaseSlot?.();
+          throw error;
+        }
         if (error instanceof ReplicaError) onFailure?.(error);
         if (!isRetryable(error)) throw error;
         // The wait for a link's rate_limit can exceed any timeout, and ends by itself.
@@ -102,7 +136,7 @@ export class ReplicaSet {
         }
         // Only the leader takes a transaction, so another replica would receive its bytes for nothing.
         if (method === "Submit" && (error.code === "overloaded" || error.retryAfterMs > 0)) {
-          await sleep(error.retryAfterMs + randomInt(MAX_OVERLOAD_DELAY_MS));
+          await sleepAfterRefusal(error);
         } else await this.#recordFailure(endpoint, error, failureCount);
       }
     }
@@ -137,17 +171,38 @@ export class ReplicaSet {
   }
 
   /** Submits the same bytes until the leader gives a final answer. Only an UnknownFateError leaves open whether they were applied. */
-  async submit(transaction: Uint8Array, finalityDelayMs: number, isInboxCall = false): Promise<unknown> {
-    const fate = { isUnknown: false };
+  async submit(transaction: Uint8Array, finalityDelayMs: number, isInboxCall = false, destinations: readonly string[] = []): Promise<unknown> {
+    const [fate, size, writes] = [{ isUnknown: false }, transaction.length, isInboxCall ? this.#inboxCalls : this.#writes];
+    const callSubmit = (acquireSlot?: CallHooks["acquireSlot"]) =>
+      this.#call("Submit", { transaction: Buffer.from(transaction).toString("base64") }, finalityDelayMs, {
+        acquireSlot,
+        onFailure: (error) => {
+          fate.isUnknown ||= error.mayHaveEffect;
+          if (error.retryScope && !acquireSlot) throw new QueueRefusal(error, error.retryScope.queue);
+        },
+      });
+    const submitInQueue = async (name: string, refusal?: ReplicaError) => {
+      const queue = this.#congestedQueues.get(name) ?? { limiter: new RequestLimiter(MAX_CONCURRENT_WRITES, isRetryable), destinations: new Set() };
+      this.#congestedQueues.set(name, queue);
+      for (const destination of refusal?.retryScope?.destinations ?? []) queue.destinations.add(destination);
+      const waited = refusal && sleepAfterRefusal(refusal);
+      try {
+        return await queue.limiter.runRequest(size, async () => {
+          await waited;
+          return callSubmit(() => writes.acquireBytes(size));
+        });
+      } finally {
+        if (queue.limiter.isIdle && this.#congestedQueues.get(name) === queue) this.#congestedQueues.delete(name);
+      }
+    };
     try {
-      return await (isInboxCall ? this.#inboxCalls : this.#writes).runRequest(transaction.length, () =>
-        this.#call(
-          "Submit",
-          { transaction: Buffer.from(transaction).toString("base64") },
-          finalityDelayMs,
-          (error) => (fate.isUnknown ||= error.mayHaveEffect),
-        ),
-      );
+      for (const [name, queue] of this.#congestedQueues) {
+        if (destinations.some((destination) => queue.destinations.has(destination))) return await submitInQueue(name);
+      }
+      return await writes.runRequest(size, callSubmit).catch((error: unknown) => {
+        if (!(error instanceof QueueRefusal)) throw error;
+        return submitInQueue(error.queue, error.cause);
+      });
     } catch (error) {
       throw fate.isUnknown && error instanceof HopgateError ? new UnknownFateError(error) : error;
     }

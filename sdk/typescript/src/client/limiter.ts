@@ -27,8 +27,12 @@ export class RequestLimiter {
     private readonly isOutage?: (error: unknown) => error is HopgateError,
   ) {}
 
-  /** Calls `send` once `size` bytes are free. If it gives up, and no other request has succeeded meanwhile, the waiting ones fail too. */
-  async runRequest<T>(size: number, send: () => Promise<T>): Promise<T> {
+  get isIdle(): boolean {
+    return this.#usedBytes === 0;
+  }
+
+  /** Resolves, once `size` bytes are free, to the function that frees them again. */
+  async acquireBytes(size: number): Promise<() => void> {
     const weight = Math.min(Math.max(size, Math.floor(MAX_BYTES / this.maxCount)), MAX_BYTES);
     await new Promise<void>((resolve, reject) => {
       const waiter = { weight, resolve, reject };
@@ -37,6 +41,15 @@ export class RequestLimiter {
       this.#last = waiter;
       this.#startWaiters();
     });
+    return () => {
+      this.#usedBytes -= weight;
+      this.#startWaiters();
+    };
+  }
+
+  /** Calls `send` once `size` bytes are free. If it gives up, and no other request has succeeded meanwhile, the waiting ones fail too. */
+  async runRequest<T>(size: number, send: () => Promise<T>): Promise<T> {
+    const release = await this.acquireBytes(size);
     const successCount = this.#successCount;
     try {
       const result = await send();
@@ -48,8 +61,7 @@ export class RequestLimiter {
       }
       throw error;
     } finally {
-      this.#usedBytes -= weight;
-      this.#startWaiters();
+      release();
     }
   }
 
