@@ -221,6 +221,25 @@ func TestSlowSignerDelaysOneCertificate(t *testing.T) {
 	}
 }
 
+// The delay of the leader's frames stands for the blocks that a follower must apply before it can answer.
+func TestLateSignerIsReplacedByOneThatAnswersARequestLater(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		g, leader, _ := newLoadedGroup(t, seed, nil)
+		g.subscribe(g.startAgent())
+		g.world.RunFor(3 * time.Second)
+		signers := leader.certifier.GetPreferredSigners()
+		late := g.replicas[bits.TrailingZeros32(signers)]
+		g.world.SetLinkDelay(late.name, leader.name, 30*time.Millisecond)
+		for _, follower := range g.getOthers(leader) {
+			g.world.SetLinkDelay(leader.name, follower.name, 15*time.Millisecond)
+		}
+		g.world.RunFor(3 * time.Second)
+		if actual := leader.certifier.GetPreferredSigners(); actual&(1<<late.group.Self.Index) != 0 || bits.OnesCount32(actual) != len(g.replicas)/2 {
+			t.Errorf("the signers went from %b to %b, expected %d without member %d", signers, actual, len(g.replicas)/2, late.group.Self.Index)
+		}
+	})
+}
+
 func TestSignerOnABusyMachineIsReplacedWithoutATimeout(t *testing.T) {
 	runSeeds(t, 4, func(t *testing.T, seed uint64) {
 		g, leader, _ := newLoadedGroup(t, seed, useOwnHosts)

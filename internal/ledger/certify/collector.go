@@ -16,13 +16,10 @@ import (
 )
 
 const (
-	// preferredSignerTimeout is the wait for the preferred signers before all members are asked.
-	// Normally only a majority signs, which saves CPU. A slow signer delays one certificate by this much.
-	preferredSignerTimeout = 20 * time.Millisecond
-	signRetryInterval      = 250 * time.Millisecond
-	certifyTimeout         = 2 * time.Second
-	maxCollectionCount     = 4096
-	maxStatementSize       = 64 << 10
+	signRetryInterval  = 250 * time.Millisecond
+	certifyTimeout     = 2 * time.Second
+	maxCollectionCount = 4096
+	maxStatementSize   = 64 << 10
 	// maxEarlyShareCount bounds the signatures that arrived before this replica applied their block.
 	maxEarlyShareCount = 256
 )
@@ -86,9 +83,7 @@ func (c *Certifier) SetMachine(machine Endorser) { c.machine = machine }
 type requests struct {
 	collections []*Collection
 	earlyShares []signatureShare
-	// preferredSigners is the bitmap of the peers that completed the last certificate. Only they
-	// sign the next one, unless they are slow.
-	preferredSigners uint32
+	selection
 	// isSignerRequested is set on a follower that is one of its leader's preferred signers.
 	isSignerRequested bool
 	waitingRequests   []signRequest
@@ -113,7 +108,7 @@ func (c *Certifier) NewCollection(statement []byte, height uint64, done func(ir.
 		statement: statement,
 		digest:    digest,
 		done:      done,
-		retryAt:   now + preferredSignerTimeout,
+		retryAt:   now + c.getSignerTimeout(),
 		expiresAt: now + certifyTimeout,
 	}
 	c.resetCertificate(created)
@@ -197,7 +192,9 @@ func (c *Certifier) ReceiveSignature(peer *group.Member, reader *wire.Reader) er
 	}
 	if isUsed {
 		c.finishCollections()
-	} else if isPushed {
+		return nil
+	}
+	if c.recordLateSignature(peer.Index); isPushed {
 		c.earlyShares = append(c.earlyShares[max(len(c.earlyShares)+1-maxEarlyShareCount, 0):], received)
 	}
 	return nil
@@ -221,9 +218,7 @@ func (c *Certifier) finishCollections() {
 			pending.done(ir.Quorum{}, c.group.NewUnavailableError("did not get enough signatures in time"))
 			continue
 		}
-		if pending.hasAskedAll {
-			c.preferredSigners = pending.certificate.Signers &^ (1 << c.group.Self.Index)
-		}
+		c.recordCertificate(pending.certificate.Signers&^(1<<c.group.Self.Index), now-(pending.expiresAt-certifyTimeout), pending.hasAskedAll)
 		c.counters.Certificates++
 		pending.done(pending.certificate, nil)
 	}
