@@ -24,7 +24,7 @@ type FrameKind byte
 const (
 	FrameSignRequest FrameKind = 0x40 + iota
 	FrameSignReply
-	// FrameYield tells a standby relayer that the primary serves a link again.
+	// FrameYield tells a standby relayer that the primary delivers on a link too.
 	FrameYield
 	// FrameLoadQuery asks a standby for a FrameLoadReport.
 	FrameLoadQuery

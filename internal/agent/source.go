@@ -16,8 +16,6 @@ type Source interface {
 type Request struct {
 	Profile    *registry.Profile
 	Checkpoint ir.Checkpoint
-	// IsProbe asks only when the checkpoint becomes deliverable; the evidence may be empty.
-	IsProbe bool
 	// Certificate is set before Finish by a Source that has the validators' certificate, if the evidence lacks it.
 	Certificate []byte
 	// Done is nil once the request has ended. The relayer sets it to nil to cancel the request.

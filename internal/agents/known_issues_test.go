@@ -14,36 +14,6 @@ import (
 	"github.com/fallowmere/hopgate/protocol/optimistic"
 )
 
-// measureBacklog sends for duration, and returns the mean number of saved messages that have not executed.
-func (f *fixture) measureBacklog(duration time.Duration) (meanCount float64) {
-	for range duration / sendInterval {
-		f.sendWithTimeout(0)
-		f.World.RunFor(sendInterval)
-		meanCount += float64(f.savedCount-f.getOverview(destination).Totals.Executed) / float64(duration/sendInterval)
-	}
-	return meanCount
-}
-
-func TestKnownIssueStandbyYieldsToASlowPrimary(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, committee.Name, 0)
-	primary, _ := f.separateRelayers()
-	f.World.Pause(primary)
-	f.send(8 * time.Second)
-	withStandby := f.measureBacklog(3 * time.Second)
-	var runBriefly func()
-	runBriefly = func() {
-		f.World.Resume(primary)
-		f.World.After(30*time.Millisecond, func() { f.World.Pause(primary) })
-		f.World.After(730*time.Millisecond, runBriefly)
-	}
-	runBriefly()
-	f.send(5 * time.Second)
-	withPrimary := f.measureBacklog(10 * time.Second)
-	knownissue.Expect(t, withPrimary > 2*withStandby,
-		fmt.Sprintf("%.1f messages wait after the return of a slow primary, and %.1f during its outage", withPrimary, withStandby))
-}
-
 func TestKnownIssueRelayerOnASlowLinkRepeatsLargeBatches(t *testing.T) {
 	t.Parallel()
 	const bytesPerSecond, messageCount, payloadSize = 500_000, 20, 200_000

@@ -1,113 +1,227 @@
 package relayer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/agent"
 	"github.com/fallowmere/hopgate/internal/wire"
-	"github.com/fallowmere/hopgate/ir"
 )
+
+// A link's relayers follow one rule: a passive one starts to deliver when the receiver lacks a batch that is late, and an
+// active one stops when the other keeps delivering first. Both facts come from the ledgers, so neither relayer trusts the
+// other. journal/decisions/relayer-races.md has the measurements.
+const (
+	// lateThreshold is how long after a relayer has seen a batch in the outbox that batch is late.
+	lateThreshold = 100 * time.Millisecond
+	// claimAllowance is added to a challenge window, which starts only when the receiver has the batch's claim.
+	claimAllowance = 100 * time.Millisecond
+	// A link that admits none of its late batches for the stall timeout is taken over whatever the tolerance.
+	minStallTimeout, maxStallTimeout = 900 * time.Millisecond, 8 * time.Second
+
+	// Each yield adds minYieldCost and its lost races, up to maxYieldCost, to the tolerance. That falls by 1 per
+	// batchesPerRepeat batches of the link, which bounds the share of batches that futile takeovers submit twice.
+	batchesPerRepeat, minYieldCost, maxYieldCost = 16, 3, 12
+	// The tolerance is at least minTolerance, and at most maxExtraTolerance above twice the number of late batches.
+	minTolerance, maxExtraTolerance = -12, 24
+
+	// A relayer yields when its score is negative. A race changes the score by 1 or by raceWeight.
+	returnScore, maxScore, raceWeight = 8, 32, 2
+	// standbyHandicap delays a standby's batches for handicapPeriod after a race, so that an equally fast primary wins.
+	standbyHandicap, handicapPeriod = 40 * time.Millisecond, time.Second
+	// noticeInterval is the least time between a primary's notices of a race for one link.
+	noticeInterval = 500 * time.Millisecond
+	// A primary that has yielded races again after a delay, which doubles unless it then keeps the link for maxReturnDelay.
+	minReturnDelay, maxReturnDelay = 2 * time.Second, 16 * time.Second
+)
+
+// takeoverCause is logged with each takeover.
+type takeoverCause string
 
 const (
-	// takeoverDelay is how long a batch stays deliverable per preceding relayer before a standby
-	// takes over. Finding the stall takes up to three ticks before that.
-	takeoverDelay = 400 * time.Millisecond
-	// lagTimeout is how long after a batch should be deliverable, per preceding relayer, a standby
-	// takes over a link that advances but has not reached that batch.
-	lagTimeout = 5 * time.Second
-	// In the last speedCheckPeriod of that timeout, a standby compares positions that are speedSampleInterval apart.
-	// It restarts the timeout if the link delivers at least minCatchUpSpeed times as fast as the batches were made.
-	speedCheckPeriod, speedSampleInterval = 3 * time.Second, time.Second
-	minCatchUpSpeed                       = 1.15
-	// noticeInterval is the least time between a primary's yield notices for one link.
-	noticeInterval = 500 * time.Millisecond
-	// A standby that must take over again within falseNoticePeriod of yielding ignores contention and the primary's
-	// notices for distrustPeriod. A takeover from a slow primary can take over two lagTimeouts, because the primary
-	// may just meet the first deadline.
-	falseNoticePeriod = 3 * lagTimeout
-	distrustPeriod    = time.Minute
+	causeLate    takeoverCause = "late"
+	causeStalled takeoverCause = "stalled"
+	causeReturn  takeoverCause = "return"
+	causeRank    takeoverCause = "rank"
 )
 
-// failover decides which of a link's relayers delivers.
+// failover decides whether the relayer delivers on a link. Its times are monotonic.
 type failover struct {
-	// wasBehind is set if the receiver lacked a batch at the last poll, and isStalled if it has
-	// admitted nothing since.
-	wasBehind, isStalled bool
-	// readyAt is when a batch last became deliverable.
-	readyAt time.Duration
-	// The receiver should have admitted the batches below lagSequence at lagDeadline.
-	lagSequence uint64
-	lagDeadline time.Duration
-	// sampledTime is the checkpoint time of the batch that the receiver lacked at sampledAt.
-	sampledTime ir.Time
-	sampledAt   time.Duration
+	history outboxHistory
+	// lateCount is the number of late batches at the last poll. A takeover needs more than tolerance.
+	lateCount, tolerance float64
+	// isLatenessExpected makes the next poll tolerate the late batches that it finds.
+	isLatenessExpected       bool
+	advancedAt, stallTimeout time.Duration
 
-	nextNoticeAt, falseNoticeUntil, distrustUntil time.Duration
+	cause       takeoverCause
+	activatedAt time.Duration
+	// isTentative is set from a takeover of a late link until its first won race. The relayer reads only a few batches
+	// meanwhile and does not subscribe, because the sender may be what is late.
+	isTentative bool
+	// isScoring is set once a poll has given an active relayer the receiver's position.
+	isScoring bool
+	score     int
+	// duplicateCount is the number of lost races since the last poll.
+	duplicateCount int
+
+	nextNoticeAt, handicapUntil, returnAt, returnDelay time.Duration
 }
 
-// checkLag reports whether the link advances too slowly, and then restarts the timeout.
-func (l *link) checkLag(hasAdvanced bool, now time.Duration) bool {
-	timeout := l.host.ScaleTakeoverDelay(time.Duration(l.rank) * lagTimeout)
-	if l.base >= l.lagSequence {
-		// The admission of a batch may wait for its claim's finality and window.
-		l.lagSequence, l.lagDeadline = l.next, now+timeout
-		if window := l.profile.Link.ChallengeWindow; window > 0 {
-			l.lagDeadline += (window + l.profile.To.FinalityDelay).Std()
+// getDeliveryDelay returns the time from a batch's creation until it is expected to be deliverable.
+func (l *link) getDeliveryDelay() time.Duration {
+	if window := l.profile.Link.ChallengeWindow; window > 0 {
+		return window.Std() + claimAllowance
+	}
+	return 0
+}
+
+// countLateBatches returns the number of batches that the receiver lacks and that were deliverable at deliverableAt.
+func (l *link) countLateBatches(deliverableAt time.Duration) float64 {
+	return float64(max(l.history.getOutboxEnd(deliverableAt-l.getDeliveryDelay()), l.base) - l.base)
+}
+
+// countRaces counts who has delivered the batches from base to head, which the receiver has admitted.
+func (l *link) countRaces(head uint64, polled poll) (winCount, lossCount int, isLastLost bool) {
+	for _, admitted := range l.entries[:min(head-l.base, uint64(len(l.entries)))] {
+		switch {
+		case admitted.submissionCount == 0:
+		case admitted.refusalCount == admitted.submissionCount:
+			lossCount, isLastLost = lossCount+1, true
+		case admitted.delivery.Sequence <= polled.highestSent: // The refusal of a later submission may follow the answer.
+			winCount, isLastLost = winCount+1, false
 		}
 	}
-	if !hasAdvanced || now < l.lagDeadline-speedCheckPeriod {
+	lossCount = max(lossCount, l.duplicateCount)
+	// The receiver may also have skipped sequences that are not in the outbox.
+	if unsentFirst, end := max(l.base, l.first, l.highestSent+1), min(head, l.next); unsentFirst < end {
+		lossCount, isLastLost = lossCount+int(min(end-unsentFirst, 2*maxScore)), true
+	}
+	return winCount, lossCount, isLastLost || winCount == 0 && lossCount > 0
+}
+
+// scoreRaces accounts for the batches from base to head before they leave the queue, and reports whether to yield.
+func (l *link) scoreRaces(head uint64, polled poll) (shouldYield bool) {
+	defer func() { l.isScoring, l.duplicateCount = l.isActive, 0 }()
+	if !l.isScoring || head < l.base || len(l.profile.GetRelayers()) < 2 {
 		return false
 	}
-	if now < l.lagDeadline {
-		l.checkCatchUpSpeed(now, timeout)
-		return false
+	winCount, lossCount, isLastLost := l.countRaces(head, polled)
+	if l.isTentative && winCount > 0 {
+		l.isTentative = false
+		l.sender.updateSubscription()
+		l.sender.listOutboxes()
 	}
-	l.lagDeadline = now + timeout
-	return true
+	// While the receiver bounds the link, each relayer wins about half of the races, and the second only adds load.
+	switch remaining := l.entries[min(head-l.base, uint64(len(l.entries))):]; {
+	case l.backoff > 0:
+		return l.rank > 0 && lossCount > 0
+	case l.rank > 0 && len(remaining) > 0 && remaining[0].isReady && l.host.Env.Elapsed()-remaining[0].readyAt > lateThreshold:
+		l.score += winCount - raceWeight*lossCount
+	default:
+		l.score += raceWeight*winCount - lossCount
+	}
+	if l.score < 0 && isLastLost {
+		return true
+	}
+	l.score = min(max(l.score, 0), maxScore)
+	return false
 }
 
-// checkCatchUpSpeed postpones lagDeadline to timeout after now if the primary is delivering a paced backlog.
-func (l *link) checkCatchUpSpeed(now, timeout time.Duration) {
-	l.sender.ledger.ReadPositions(l.id, l.base, 1, func(positions []ir.Checkpoint, _ *ir.Error) {
-		elapsed := now - l.sampledAt
-		if len(positions) == 0 || elapsed < speedSampleInterval {
-			return
-		}
-		speed := float64(positions[0].Time.Sub(l.sampledTime).Std()) / float64(elapsed)
-		if l.sampledTime != 0 && elapsed < speedCheckPeriod && speed >= minCatchUpSpeed {
-			l.lagDeadline = max(l.lagDeadline, now+timeout)
-		}
-		l.sampledTime, l.sampledAt = positions[0].Time, now
-	})
+// updateLateness follows the answer to polled, by which the receiver has admitted advancedCount further batches.
+func (l *link) updateLateness(advancedCount uint64, polled poll) {
+	// A ledger that answers slowly also publishes or admits slowly, which is no fault of the other relayer.
+	ledgerDelay := l.sender.listingDurations.getSum() + l.receiver.pollDurations.getSum()
+	l.lateCount = l.countLateBatches(polled.sentAt - l.host.ScaleTakeoverDelay(lateThreshold) - ledgerDelay)
+	if l.isLatenessExpected {
+		l.tolerance = max(l.tolerance, 2*l.countLateBatches(polled.sentAt))
+	}
+	if advancedCount > 0 || l.isLatenessExpected {
+		l.advancedAt = l.host.Env.Elapsed()
+	}
+	if l.isLatenessExpected = false; l.lateCount == 0 {
+		l.stallTimeout = minStallTimeout
+	}
+	l.tolerance = min(max(l.tolerance-float64(advancedCount)/batchesPerRepeat, minTolerance), 2*l.lateCount+maxExtraTolerance)
 }
 
-// watchProgress makes a standby take over once the link stalls behind a deliverable batch, or lags.
-func (l *link) watchProgress(hasAdvanced bool) {
-	isBehind, now := l.base < l.next, l.host.Env.Elapsed()
-	l.isStalled = isBehind && l.wasBehind && !hasAdvanced
-	l.wasBehind = isBehind
-	isOverdue := l.isStalled && len(l.entries) > 0 && l.entries[0].isReady &&
-		now-l.readyAt >= l.host.ScaleTakeoverDelay(time.Duration(l.rank)*takeoverDelay)
-	if isLagging := l.checkLag(hasAdvanced, now); !l.isServed() || !isOverdue && !isLagging {
+// takeOverIfLate activates a passive relayer whose poll has found too many late batches.
+func (l *link) takeOverIfLate(polled poll) {
+	stalledSince := polled.sentAt - l.host.ScaleTakeoverDelay(max(l.stallTimeout, minStallTimeout))
+	switch {
+	case l.isActive || !l.isServed() || l.lateCount == 0:
+		return
+	case l.lateCount > l.tolerance:
+		l.takeOver(causeLate)
+	case l.advancedAt <= stalledSince && l.countLateBatches(stalledSince) > 0:
+		l.takeOver(causeStalled)
+	default:
 		return
 	}
-	if now < l.falseNoticeUntil {
-		l.distrustUntil = now + distrustPeriod
+	l.isSynced, l.isScoring = true, true
+}
+
+// returnIfDue lets a primary that has yielded race again.
+func (l *link) returnIfDue() {
+	if l.rank == 0 && !l.isActive && l.isServed() && l.host.Env.Elapsed() >= l.returnAt {
+		l.takeOver(causeReturn)
+		l.requestPoll()
 	}
-	l.host.Env.Logger().Info("taking over a stalled link", "link", l.host.Registry().FormatLink(l.id), "sequence", l.base)
+}
+
+// setRank follows a change of the registry or of the delegation.
+func (l *link) setRank(rank int) {
+	l.rank = rank
+	switch {
+	case !l.isServed() || rank > 0 && (l.first >= l.next || l.profile.GetRelayers()[0] == l.host.Env.Name()):
+		l.setActive(false)
+	case rank > 0: // A delegation also ends when the primary stalls, so the standby stays until it loses.
+		l.score = min(l.score, returnScore)
+	case !l.isActive || l.isTentative:
+		l.takeOver(causeRank)
+	}
+	l.requestPoll()
+}
+
+func (l *link) takeOver(cause takeoverCause) {
+	l.host.Env.Logger().Info("taking over a link", "link", l.host.Registry().FormatLink(l.id), "cause", cause,
+		"sequence", l.base, "late_batches", l.lateCount)
+	l.cause, l.score, l.activatedAt = cause, returnScore, l.host.Env.Elapsed()
+	if l.isTentative = cause == causeLate || cause == causeStalled; l.isTentative {
+		l.score = 0
+	}
 	l.window = min(l.window, lossWindow)
 	l.setActive(true)
 }
 
-// handleContention runs when another relayer delivered a batch first. A standby yields. The primary
-// tells the standbys to, because one that always wins the race sees no contention itself.
-func (l *link) handleContention() {
+func (l *link) yield() {
 	now := l.host.Env.Elapsed()
-	if l.rank > 0 {
-		l.handleYieldNotice() // A slow primary wins a race now and then too.
-		return
+	l.host.Env.Logger().Info("yielding a link to the faster relayer", "link", l.host.Registry().FormatLink(l.id),
+		"active_ms", (now - l.activatedAt).Milliseconds(), "late_batches", l.lateCount)
+	l.tolerance += float64(min(minYieldCost+max(-l.score, 0), maxYieldCost))
+	if l.lateCount > 0 { // Neither relayer is on time, so the next takeover waits until the link is much later.
+		l.tolerance = max(l.tolerance, 2*l.lateCount)
+		if l.cause == causeStalled {
+			l.stallTimeout = min(2*max(l.stallTimeout, minStallTimeout), maxStallTimeout)
+		}
 	}
-	if now >= l.nextNoticeAt {
+	if now-l.activatedAt >= maxReturnDelay {
+		l.returnDelay = 0
+	}
+	l.returnDelay = min(max(2*l.returnDelay, minReturnDelay), maxReturnDelay)
+	l.returnAt = now + l.returnDelay
+	l.setActive(false)
+}
+
+// handleLostRace runs when the other relayer has delivered a batch first. A primary tells the standby, because one that
+// wins every race notices none.
+func (l *link) handleLostRace() {
+	now := l.host.Env.Elapsed()
+	l.handicapUntil = now + handicapPeriod
+	if l.duplicateCount++; l.duplicateCount > l.score {
+		l.requestPoll()
+	}
+	if l.rank == 0 && now >= l.nextNoticeAt {
 		l.nextNoticeAt = now + noticeInterval
 		frame := wire.AppendUint(agent.StartFrame(agent.FrameYield), l.id)
 		for _, name := range l.profile.GetRelayers() {
@@ -115,18 +229,19 @@ func (l *link) handleContention() {
 				l.host.Env.Send(name, frame)
 			}
 		}
-		l.requestPoll()
 	}
 }
 
-func (l *link) handleYieldNotice() {
-	if now := l.host.Env.Elapsed(); l.isActive && now >= l.distrustUntil {
-		l.falseNoticeUntil, l.lagDeadline = now+falseNoticePeriod, max(l.lagDeadline, now+speedCheckPeriod)
-		l.yield()
+func (l *link) handleRaceNotice(from string) {
+	if slices.Contains(l.profile.GetRelayers(), from) {
+		l.handicapUntil = l.host.Env.Elapsed() + handicapPeriod
 	}
 }
 
-func (l *link) yield() {
-	l.host.Env.Logger().Info("yielding a link to another relayer", "link", l.host.Registry().FormatLink(l.id))
-	l.setActive(false)
+// getHandicap returns the delay of a batch that becomes deliverable now.
+func (l *link) getHandicap() time.Duration {
+	if l.rank == 0 || l.host.Env.Elapsed() >= l.handicapUntil {
+		return 0
+	}
+	return l.host.ScaleTakeoverDelay(standbyHandicap)
 }

@@ -36,7 +36,7 @@ type link struct {
 	source   agent.Source
 	// rank is the result of sender.getRank.
 	rank int
-	// isActive is false for a standby that only watches the link.
+	// isActive is false while the relayer only watches the link.
 	isActive bool
 
 	// The outbox is [first, next).
@@ -70,18 +70,22 @@ func (l *link) isServed() bool { return l.rank >= 0 && !l.profile.Link.Removed }
 
 func (l *link) setActive(isActive bool) {
 	l.clearQueue()
-	l.isActive, l.isSynced, l.isStalled = isActive, false, false
+	l.isActive, l.isSynced, l.isScoring = isActive, false, false
 	l.sender.updateSubscription()
 	if isActive {
 		l.sender.witnessFeed.compareAgain(l.profile.To.ID)
 	}
-	l.requestPoll()
 }
 
 func (l *link) setOutbox(first, next uint64) {
 	if first != l.first {
 		l.releasableSince = 0
 	}
+	if next > l.next {
+		l.sender.delegations[l.profile.GetRelayerShard()].RecordWork()
+	}
+	now := l.host.Env.Elapsed()
+	l.history.addSample(outboxSample{end: next, listedAt: now}, now-l.getDeliveryDelay()-historyMargin)
 	l.first, l.next = first, max(l.next, next)
 	l.advance()
 }
@@ -108,10 +112,8 @@ func (l *link) needsPolling() bool {
 		return l.receiver.tickCount%finalityPollTickCount == 0
 	case !l.isSynced || len(l.entries) == 0:
 		return true
-	case l.isActive:
-		return l.final+1 < l.base+uint64(l.sentCount)
 	default:
-		return l.entries[0].isReady
+		return l.final+1 < l.base+uint64(l.sentCount)
 	}
 }
 
@@ -128,10 +130,10 @@ func (l *link) advance() {
 	}
 	sentCount := l.sentCount
 	for l.isActive && l.sentCount < min(len(l.entries), l.window) && l.entries[l.sentCount].isReady && l.acquirePacing(l.entries[l.sentCount].delivery) {
-		l.submit(l.entries[l.sentCount].delivery)
+		l.submit(l.entries[l.sentCount])
 		l.sentCount++
 	}
-	if l.sentCount > sentCount && (l.sentCount >= min(l.window, pollThreshold) || !l.hasRoom()) {
+	if l.sentCount > sentCount && (l.sentCount >= min(l.window, pollThreshold) || !l.hasRoom() || l.isTentative) {
 		l.requestPoll()
 	} else if l.sentCount > sentCount {
 		l.receiver.pollEarly()
@@ -139,19 +141,21 @@ func (l *link) advance() {
 	l.readOutbox()
 }
 
-func (l *link) submit(delivery *ir.Delivery) {
-	round := l.round
+func (l *link) submit(submitted *entry) {
+	round, delivery := l.round, submitted.delivery
+	submitted.submissionCount++
 	isRepeat := delivery.Sequence <= l.highestSent
 	l.highestSent = max(l.highestSent, delivery.Sequence)
 	l.receiver.submitRevisions()
 	l.receiver.ledger.Submit(delivery, func(err *ir.Error) {
+		submitted.refusalCount++
 		switch {
 		case round != l.round:
 		case err.Code != ir.CodeDuplicateBatch:
 			l.handleRefusal(err)
 		case !isRepeat:
 			l.sender.witnessFeed.compareAgain(l.profile.To.ID)
-			l.handleContention()
+			l.handleLostRace()
 		}
 	})
 }
@@ -214,14 +218,14 @@ func needsNewEvidence(code ir.Code) bool {
 // handleProgress aligns the queue with the receiver's answer to polled.
 func (l *link) handleProgress(progress linkquery.Inbound, polled poll) {
 	head := progress.Admitted + 1
-	hasAdvanced := head > l.base
+	advancedCount, shouldYield := max(head, l.base)-l.base, l.scoreRaces(head, polled)
 	switch {
 	case head < l.base:
 		// Admitted batches were lost with a leader, or a block refused them.
 		l.clearQueue()
 		l.window = min(l.window, lossWindow)
-	case hasAdvanced:
-		l.dropEntries(int(min(head-l.base, uint64(len(l.entries)))))
+	case advancedCount > 0:
+		l.dropEntries(int(min(advancedCount, uint64(len(l.entries)))))
 		l.backoff = 0
 		l.window, l.resumedWindow = min(max(2*l.window, l.resumedWindow), maxWindow), 0
 		l.hasLostSubmissions, l.lastFailure = false, agent.Failure{}
@@ -231,8 +235,10 @@ func (l *link) handleProgress(progress linkquery.Inbound, polled poll) {
 		l.handleLoss()
 	}
 	l.finishRelease()
-	if !l.isActive {
-		l.watchProgress(hasAdvanced)
+	if l.updateLateness(advancedCount, polled); shouldYield {
+		l.yield()
+	} else {
+		l.takeOverIfLate(polled)
 	}
 	l.advance()
 }

@@ -26,6 +26,10 @@ type entry struct {
 	request  *agent.Request
 	// isReady is set once the receiver would accept the delivery.
 	isReady, isDropped bool
+	// readyAt is the monotonic time at which isReady was set.
+	readyAt time.Duration
+	// If the receiver has admitted the batch and refused every submission, it came from the other relayer.
+	submissionCount, refusalCount int
 }
 
 // queue holds the consecutive batches from sequence base on that the receiver has not confirmed.
@@ -42,7 +46,7 @@ func (q *queue) getQueueEnd() uint64 { return q.base + uint64(len(q.entries)) }
 
 func (l *link) hasRoom() bool {
 	return len(l.entries) == 0 ||
-		l.isActive && len(l.entries) < maxEntryCount && l.queuedBytes < maxLinkQueuedBytes && l.sender.relayer.queuedBytes < maxQueuedBytes
+		len(l.entries) < maxEntryCount && l.queuedBytes < maxLinkQueuedBytes && l.sender.relayer.queuedBytes < maxQueuedBytes
 }
 
 func (l *link) addQueuedBytes(size int) {
@@ -80,7 +84,6 @@ func (l *link) requestEvidence(waiting *entry) {
 	waiting.request = &agent.Request{
 		Profile:    l.profile,
 		Checkpoint: waiting.delivery.Checkpoint,
-		IsProbe:    !l.isActive,
 		Done: func(evidence []byte, err *ir.Error) {
 			now := l.host.Env.Elapsed()
 			if err == nil {
@@ -88,9 +91,11 @@ func (l *link) requestEvidence(waiting *entry) {
 				if current := l.host.Registry(); current.GetLedger(l.profile.To.ID).HasRulesV5() && l.receiver.ledger.Revision >= current.Revision() {
 					waiting.delivery.Certificate = waiting.request.Certificate
 				}
-				waiting.isReady = true
-				l.readyAt = now
-				l.advance()
+				if handicap := l.getHandicap(); handicap > 0 {
+					l.host.Env.After(handicap, func() { l.setReady(waiting) })
+				} else {
+					l.setReady(waiting)
+				}
 				return
 			}
 			l.lastFailure.RecordError(err, false, now)
@@ -106,21 +111,27 @@ func (l *link) requestEvidence(waiting *entry) {
 	l.source.GetEvidence(waiting.request)
 }
 
-// readOutbox reads the batches that no publication has brought. A standby reads only the batch
-// behind which the link has stalled.
+func (l *link) setReady(ready *entry) {
+	ready.isReady, ready.readyAt = true, l.host.Env.Elapsed()
+	l.advance()
+}
+
+// readOutbox reads the batches that no publication has brought.
 func (l *link) readOutbox() {
 	first := l.getQueueEnd()
-	if l.isReading || l.isReadDelayed || first >= l.next || len(l.entries)-l.sentCount > readThreshold || !l.hasRoom() || !l.isActive && !l.isStalled {
+	if l.isReading || l.isReadDelayed || first >= l.next || len(l.entries)-l.sentCount > readThreshold || !l.hasRoom() || !l.isActive {
 		return
 	}
-	count := 1
-	if l.isActive {
-		count = min(readCount, maxEntryCount-len(l.entries))
+	count := min(readCount, maxEntryCount-len(l.entries))
+	if l.isTentative {
+		if count = lossWindow - len(l.entries); count <= 0 {
+			return
+		}
 	}
 	l.isReading = true
 	l.sender.ledger.ReadBatches(l.id, first, count, func(deliveries []*ir.Delivery, _ *ir.Error) {
 		for _, delivery := range deliveries {
-			if delivery.Sequence == l.getQueueEnd() && delivery.Checkpoint.Ledger == l.sender.ledger.ID && l.isServed() && (l.isActive || l.hasRoom()) {
+			if delivery.Sequence == l.getQueueEnd() && delivery.Checkpoint.Ledger == l.sender.ledger.ID && l.isServed() && l.isActive {
 				l.next = max(l.next, delivery.Sequence+1)
 				l.enqueue(delivery)
 			}

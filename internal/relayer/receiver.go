@@ -1,6 +1,7 @@
 package relayer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/agent"
@@ -10,6 +11,9 @@ import (
 
 // moveInterval is the time between two submissions of the moves of the sequencer to one leader.
 const moveInterval = 5 * time.Second
+
+// pollOffset is the time from the listing of the outboxes to the poll that finds out whether their batches are late.
+const pollOffset = lateThreshold + 40*time.Millisecond
 
 // receiver polls one ledger's progress on all links into it, with one request at a time.
 type receiver struct {
@@ -26,14 +30,17 @@ type receiver struct {
 	submittedRevision uint64
 	submittedAt       time.Duration
 	// moveDueAt is the monotonic time of the next submission of the moves of the sequencer.
-	moveDueAt time.Duration
+	moveDueAt     time.Duration
+	pollDurations recentDurations
 }
 
 // poll is what a link had done when its progress was requested. The leader handles requests in
 // order, so its answer accounts for every batch below sentEnd.
 type poll struct {
-	link           *link
-	round, sentEnd uint64
+	link                        *link
+	round, sentEnd, highestSent uint64
+	// sentAt is a monotonic time.
+	sentAt time.Duration
 }
 
 func (r *relayer) getReceiver(id ir.LedgerID) *receiver {
@@ -47,7 +54,7 @@ func (r *relayer) getReceiver(id ir.LedgerID) *receiver {
 				served.witnessFeed.resubmit(found.ledger)
 			}
 		})
-		r.host.Repeat(tickInterval, found.handleTick)
+		r.host.Repeat(tickInterval, func() { r.host.Env.After(pollOffset, found.handleTick) })
 	}
 	return found
 }
@@ -82,8 +89,7 @@ func (r *receiver) submitMoves() {
 func (r *receiver) handleNewLeader() {
 	r.submittedRevision, r.moveDueAt = 0, 0
 	for _, served := range r.links {
-		// The primary could not deliver without a leader, so a standby's timeout starts again.
-		served.readyAt = r.host.Env.Elapsed()
+		served.isLatenessExpected = true // No relayer could deliver without a leader.
 		served.isPollDue = served.isPollDue || served.final+1 < served.next
 	}
 	r.pollLinks()
@@ -97,6 +103,9 @@ func (r *receiver) handleTick() {
 	}
 	if r.hasPolledEarly {
 		r.hasPolledEarly = false
+		for _, served := range r.links {
+			served.isPollDue = served.isPollDue || served.isWatched() && served.base < served.next
+		}
 		r.pollLinks()
 	} else {
 		r.pollUnconfirmed()
@@ -104,9 +113,9 @@ func (r *receiver) handleTick() {
 }
 
 // pollEarly makes the poll of the next tick now. After a submission, the poll shares its socket write and the
-// leader's wake-up.
+// leader's wake-up. A watched link needs its poll at the tick.
 func (r *receiver) pollEarly() {
-	if !r.hasPolledEarly {
+	if !r.hasPolledEarly && !slices.ContainsFunc(r.links, func(l *link) bool { return l.isWatched() && l.needsPolling() }) {
 		r.hasPolledEarly = true
 		r.pollUnconfirmed()
 	}
@@ -124,12 +133,15 @@ func (r *receiver) pollLinks() {
 	if r.isPolling {
 		return
 	}
+	sentAt := r.host.Env.Elapsed()
 	var polls []poll
 	var ids []ir.LinkID
 	for _, served := range r.links {
 		if served.isPollDue && served.isServed() && len(ids) < linkquery.MaxItemCount {
 			served.isPollDue = false
-			polls = append(polls, poll{link: served, round: served.round, sentEnd: served.base + uint64(served.sentCount)})
+			polls = append(polls, poll{
+				link: served, round: served.round, sentEnd: served.base + uint64(served.sentCount), highestSent: served.highestSent, sentAt: sentAt,
+			})
 			ids = append(ids, served.id)
 		}
 	}
@@ -138,6 +150,7 @@ func (r *receiver) pollLinks() {
 	}
 	r.isPolling = true
 	r.ledger.GetInbound(ids, func(inbound []linkquery.Inbound, err *ir.Error) {
+		r.pollDurations.addSample(r.host.Env.Elapsed() - sentAt)
 		for index, progress := range inbound {
 			polls[index].link.handleProgress(progress, polls[index])
 		}

@@ -60,7 +60,7 @@ func (r *relayer) applyRegistry() {
 
 func (r *relayer) handleYield(from string, reader *wire.Reader) {
 	contested := r.links[ir.LinkID(reader.Uint32())]
-	if reader.Finish() == nil && contested != nil && contested.rank > 0 && slices.Contains(contested.profile.GetRelayers(), from) {
-		contested.handleYieldNotice()
+	if reader.Finish() == nil && contested != nil {
+		contested.handleRaceNotice(from)
 	}
 }

@@ -33,6 +33,7 @@ type sender struct {
 	unsubscribe [registry.MaxRelayerShards]func()
 	// hasListing is set once the outboxes were listed: an unknown link's outbox was empty then.
 	hasListing, isListing bool
+	listingDurations      recentDurations
 	tickCount             int
 
 	// submittedRevision is the last revision that was submitted, and revisionDueAt the time of the
@@ -96,22 +97,24 @@ func (s *sender) getRank(shard int) int {
 func (s *sender) updateRanks() {
 	for _, served := range s.links {
 		if rank := s.getRank(served.profile.GetRelayerShard()); rank != served.rank {
-			// A new standby's timeouts start now.
-			served.rank, served.failover = rank, failover{}
-			served.setActive(served.rank == 0 && served.isServed())
+			served.setRank(rank)
 		}
 	}
 	s.updateSubscription()
 }
 
-// updateSubscription subscribes a primary to its shard, and a standby to the shards in which it has taken over a link.
+func (l *link) isWatched() bool { return !l.isActive && l.isServed() }
+
+// updateSubscription subscribes to the shards in which the relayer has an active link, or is the primary and has yielded none.
 func (s *sender) updateSubscription() {
 	var isNeeded [registry.MaxRelayerShards]bool
 	for shard := range s.record.GetPrimaryRelayers() {
-		isNeeded[shard] = s.getRank(shard) == 0
+		isNeeded[shard] = s.getRank(shard) == 0 && !slices.ContainsFunc(s.links, func(l *link) bool {
+			return l.isWatched() && l.profile.GetRelayerShard() == shard
+		})
 	}
 	for _, served := range s.links {
-		if served.isActive {
+		if served.isActive && !served.isTentative {
 			isNeeded[served.profile.GetRelayerShard()] = true
 		}
 	}
@@ -146,9 +149,11 @@ func (s *sender) getLink(id ir.LinkID) (served *link, isNew bool) {
 		source:   r.sources[profile.Link.Protocol],
 		rank:     s.getRank(profile.GetRelayerShard()),
 		window:   maxWindow,
+		failover: failover{tolerance: minTolerance, score: maxScore, activatedAt: r.host.Env.Elapsed()},
 	}
 	served.isActive = served.rank == 0 && served.isServed()
 	r.links[id], s.links, served.receiver.links = served, append(s.links, served), append(served.receiver.links, served)
+	s.updateSubscription()
 	return served, true
 }
 
@@ -174,9 +179,12 @@ func (s *sender) handleTick() {
 	if s.rank < 0 {
 		return
 	}
-	// The primary polls only for a missed publication.
+	for _, served := range s.links {
+		served.returnIfDue()
+	}
+	// A primary that delivers on all of its links polls only for a missed publication.
 	s.tickCount++
-	if s.shard < 0 || s.getRank(s.shard) > 0 || s.tickCount%2 == 0 {
+	if s.shard < 0 || s.getRank(s.shard) > 0 || s.tickCount%2 == 0 || slices.ContainsFunc(s.links, (*link).isWatched) {
 		s.listOutboxes()
 		s.restoreFeed.pollPendingSources()
 	}
@@ -190,8 +198,10 @@ func (s *sender) listOutboxes() {
 		return
 	}
 	s.isListing = true
+	sentAt := s.relayer.host.Env.Elapsed()
 	s.ledger.ListOutboxes(func(outboxes []linkquery.Outbox, err *ir.Error) {
 		s.isListing = false
+		s.listingDurations.addSample(s.relayer.host.Env.Elapsed() - sentAt)
 		if err != nil && err.Code == ir.CodeRolledBack {
 			// A stopped ledger answers only for its revisions, one of which may end the stop.
 			s.ledger.FetchRevision()

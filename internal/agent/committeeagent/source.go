@@ -20,10 +20,6 @@ func NewModule() agent.Module {
 type source struct{ host *agent.Host }
 
 func (s source) GetEvidence(request *agent.Request) {
-	if request.IsProbe {
-		request.Finish(nil, nil)
-		return
-	}
 	s.host.GetCertificate(request.Checkpoint, func(certificate ir.Quorum, err *ir.Error) {
 		if err != nil || request.Done == nil {
 			request.Finish(nil, err)

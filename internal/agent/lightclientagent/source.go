@@ -15,10 +15,6 @@ func NewModule() agent.Module {
 type source struct{ host *agent.Host }
 
 func (s source) GetEvidence(request *agent.Request) {
-	if request.IsProbe {
-		request.Finish(nil, nil)
-		return
-	}
 	s.host.GetCertificate(request.Checkpoint, func(certificate ir.Quorum, err *ir.Error) {
 		request.Finish(lightclient.EncodeEvidence(certificate), err)
 	})

@@ -113,12 +113,8 @@ func (l *sourceLink) handleStatus(request *agent.Request, status optimistic.Stat
 	finish := func(evidence []byte) {
 		env.After(max(maturesAt-env.Elapsed(), 0), func() { request.Finish(evidence, nil) })
 	}
-	if request.IsProbe {
-		finish(nil)
-	} else {
-		collectAt := (maturesAt - signatureLead).Truncate(collectionInterval)
-		env.After(max(collectAt-env.Elapsed(), 0), func() { l.collectEvidence(request, finish) })
-	}
+	collectAt := (maturesAt - signatureLead).Truncate(collectionInterval)
+	env.After(max(collectAt-env.Elapsed(), 0), func() { l.collectEvidence(request, finish) })
 	return true
 }
 

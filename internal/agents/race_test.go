@@ -1,0 +1,163 @@
+package agents_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fallowmere/hopgate/internal/ledger/clientwire"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/protocol/committee"
+)
+
+// relayMeasurement is what a link did while measureRelay sent.
+type relayMeasurement struct {
+	// p99 is of the time from the source's answer to the execution, without the finality delay and the window.
+	p99 time.Duration
+	// submissionCounts is by relayer, and submissionRatio their sum per batch.
+	submissionCounts map[string]int
+	submissionRatio  float64
+}
+
+// measureRelay sends for duration. It keeps the world's filter.
+func (f *fixture) measureRelay(duration time.Duration) relayMeasurement {
+	const sampleInterval = sendInterval / 4
+	measured, filter := relayMeasurement{submissionCounts: map[string]int{}}, f.World.Filter
+	defer func() { f.World.Filter = filter }()
+	f.World.Filter = func(from, to string, frame []byte) bool {
+		if isDelivery(frame) {
+			measured.submissionCounts[from]++
+		}
+		return filter(from, to, frame)
+	}
+	var savedTimes, delays []time.Duration
+	firstCount, firstBatch := f.savedCount, f.GetGateway(destination).GetInbound(linkID).Admitted
+	recordDelay := func() {
+		delays = append(delays, f.World.Elapsed()-savedTimes[len(delays)]-finalityDelay-f.profile.Link.ChallengeWindow.Std())
+	}
+	for index := range duration / sampleInterval {
+		if index%(sendInterval/sampleInterval) == 0 {
+			f.sendWithTimeout(0)
+		}
+		f.World.RunFor(sampleInterval)
+		for firstCount+uint64(len(savedTimes)) < f.savedCount {
+			savedTimes = append(savedTimes, f.World.Elapsed())
+		}
+		for len(delays) < len(savedTimes) && firstCount+uint64(len(delays)) < f.getOverview(destination).Totals.Executed {
+			recordDelay()
+		}
+	}
+	for len(delays) < len(savedTimes) {
+		recordDelay()
+	}
+	slices.Sort(delays)
+	measured.p99 = delays[len(delays)*99/100]
+	batchCount := f.GetGateway(destination).GetInbound(linkID).Admitted - firstBatch
+	for _, count := range measured.submissionCounts {
+		measured.submissionRatio += float64(count) / float64(batchCount)
+	}
+	return measured
+}
+
+// stallRepeatedly lets the process with name run for runTime, and pauses it for pauseTime, again and again.
+func (f *fixture) stallRepeatedly(name string, runTime, pauseTime time.Duration) {
+	var runBriefly func()
+	runBriefly = func() {
+		f.World.Resume(name)
+		f.World.After(runTime, func() { f.World.Pause(name) })
+		f.World.After(runTime+pauseTime, runBriefly)
+	}
+	runBriefly()
+}
+
+// measureBacklog sends for duration, and returns the mean number of saved messages that have not executed.
+func (f *fixture) measureBacklog(duration time.Duration) (meanCount float64) {
+	for range duration / sendInterval {
+		f.sendWithTimeout(0)
+		f.World.RunFor(sendInterval)
+		meanCount += float64(f.savedCount-f.getOverview(destination).Totals.Executed) / float64(duration/sendInterval)
+	}
+	return meanCount
+}
+
+func TestStandbyKeepsItsLinksWhenASlowPrimaryReturns(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, committee.Name, 0)
+	primary, _ := f.separateRelayers()
+	f.World.Pause(primary)
+	f.send(8 * time.Second)
+	withStandby := f.measureBacklog(3 * time.Second)
+	f.stallRepeatedly(primary, 30*time.Millisecond, 700*time.Millisecond)
+	f.send(5 * time.Second)
+	if withPrimary := f.measureBacklog(10 * time.Second); withPrimary > 2*withStandby {
+		t.Errorf("%.1f messages wait after the return of a slow primary, and %.1f during its outage", withPrimary, withStandby)
+	}
+}
+
+func TestStandbyDeliversOnTimeWhileThePrimaryIsSlow(t *testing.T) {
+	faults := map[string]func(f *fixture, primary string){
+		"paused":  func(f *fixture, primary string) { f.World.Pause(primary) },
+		"delayed": func(f *fixture, primary string) { f.delayFramesOf(primary, 300*time.Millisecond) },
+		"short stalls": func(f *fixture, primary string) {
+			f.stallRepeatedly(primary, 50*time.Millisecond, 400*time.Millisecond)
+		},
+		"long stalls": func(f *fixture, primary string) {
+			f.stallRepeatedly(primary, 700*time.Millisecond, 700*time.Millisecond)
+		},
+	}
+	for name, injectFault := range faults {
+		t.Run(name, func(t *testing.T) {
+			runForEachProtocol(t, func(t *testing.T, f *fixture) {
+				f.measureRelay(2 * time.Second)
+				injectFault(f, f.profile.GetRelayers()[0])
+				onset, later := f.measureRelay(3*time.Second), f.measureRelay(8*time.Second)
+				if onset.p99 > 800*time.Millisecond || later.p99 > 120*time.Millisecond {
+					t.Errorf("p99 is %s in the first 3 s and %s later, expected at most 800 and 120 ms", onset.p99, later.p99)
+				}
+			})
+		})
+	}
+}
+
+func TestStandbyRepeatsFewBatchesWhileALedgerIsSlow(t *testing.T) {
+	stallLeader := func(id ir.LedgerID) func(*fixture) {
+		return func(f *fixture) { f.stallRepeatedly(f.GetLeader(id), 50*time.Millisecond, 250*time.Millisecond) }
+	}
+	faults := map[string]func(*fixture){
+		"no fault": func(*fixture) {}, "sender": stallLeader(source), "receiver": stallLeader(destination),
+		"validators": func(f *fixture) {
+			for _, name := range f.listReplicas(source) {
+				f.World.SetLinkDelay(name, f.GetLeader(source), 180*time.Millisecond)
+			}
+		},
+	}
+	for name, injectFault := range faults {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, committee.Name, 0)
+			injectFault(f)
+			if measured := f.measureRelay(20 * time.Second); measured.submissionRatio > 1.1 {
+				t.Errorf("the relayers submitted %v, which is %.2f per batch, expected at most 1.1", measured.submissionCounts, measured.submissionRatio)
+			}
+		})
+	}
+}
+
+// A leader that applies late answers a poll after it has admitted later submissions.
+func TestPrimaryDoesNotYieldToItsOwnLaterSubmissions(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, committee.Name, 0)
+	primary, leader := f.profile.GetRelayers()[0], f.GetLeader(destination)
+	f.World.Crash(f.profile.GetRelayers()[1])
+	f.World.Filter = func(from, to string, frame []byte) bool {
+		isDelayed := from == primary && to == leader && clientwire.Kind(frame[0]) == clientwire.KindQuery
+		if isDelayed {
+			f.World.After(time.Second, func() { f.World.Post(leader, func() { f.GetReplica(leader).Receive(from, frame) }) })
+		}
+		return !isDelayed
+	}
+	f.measureRelay(3 * time.Second)
+	if measured := f.measureRelay(15 * time.Second); measured.p99 > 100*time.Millisecond {
+		t.Errorf("p99 is %s, expected at most 100 ms", measured.p99)
+	}
+}
