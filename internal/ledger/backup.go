@@ -54,10 +54,14 @@ func (r *Replica) GetRestoredHeight() uint64 {
 }
 
 // GetVerifiedHeight returns the height of the last applied block that the next restore would keep, or 0 if it is unknown.
-// It excludes the blocks that copies have added while they waited.
+// It excludes the blocks that copies and volume snapshots have added while they waited.
 func (r *Replica) GetVerifiedHeight() uint64 {
 	applied, _ := r.getIncarnations()
-	return r.termSpans.FindLastHeightBefore((applied + 1).GetOffset())
+	height := r.termSpans.FindLastHeightBefore((applied + 1).GetOffset())
+	if r.lastService.Index > 0 {
+		return min(height, r.lastService.Height)
+	}
+	return height
 }
 
 // CanServeInTerm is false for the terms in which a group with too few original disks waits for a restore.

@@ -34,6 +34,8 @@ type session struct {
 	state     storage.State
 	applied   raftlog.Applied
 	termSpans raftlog.TermSpans
+	// lastService is of the applied blocks, which may be beyond the proven index.
+	lastService raftlog.LastService
 
 	proposer proposer
 	pipeline pipeline
@@ -72,6 +74,7 @@ func (r *Replica) openSession() {
 	r.node.RaiseTerm(log.GetLast().Term)
 	r.proof.RaiseIndex(max(applied.Index, min(r.node.GetCommitIndex(), log.GetLast().Index)))
 	r.termSpans = raftlog.DecodeTermSpans(disk.State().Get([]byte(raftlog.TermSpansKey)))
+	r.lastService = raftlog.DecodeLastService(disk.State().Get([]byte(raftlog.LastServiceKey)), &applied)
 	r.pipeline.deliveredHeight = applied.Height
 	r.digests.Load(r.state, log, &r.applied)
 	r.replay = digest.NewReplayGuard(r.config.LastResult, log)
@@ -93,7 +96,7 @@ func (r *Replica) startSession(loaded session, hardState storage.HardState) {
 	r.stalls = election.NewStallDetector(r.group, r.node)
 	witnessed, hasWitnesses := r.machine.(statemachine.Witnessed)
 	isStopped := func() bool { return hasWitnesses && witnessed.IsStopped() }
-	r.proof = proof.New(r.env, r.group, r.node, r.log, hasWitnesses, scheduleCommit)
+	r.proof = proof.New(r.env, r.group, r.node, r.log, &r.lastService, hasWitnesses, scheduleCommit)
 	r.balancer = balancer.New(r.env, r.group, r.loads, balancer.Parts{
 		Node: r.node, Proof: r.proof, Certifier: r.certifier, Subscribers: r.subscribers, HasOwnHost: r.config.HasOwnHost,
 		IsRemote: func(peer *group.Member) bool { return r.config.isOnOtherHost(peer.Name, r.group.Self.Name) },
@@ -128,7 +131,7 @@ func (r *Replica) startSession(loaded session, hardState storage.HardState) {
 		LogSlackBytes: r.config.LogSlackBytes, MaxLogBytes: r.config.MaxLogBytes,
 	}, commit.Parts{
 		Save: func() { r.machine.Save() }, State: r.state, Log: r.log, Applied: &r.applied, TermSpans: &r.termSpans,
-		Node: r.node, Proof: r.proof, Digests: r.digests, Uploader: r.uploader,
+		LastService: &r.lastService, Node: r.node, Proof: r.proof, Digests: r.digests, Uploader: r.uploader,
 	})
 	r.reads = reads.New(r.env, r.group, r.machine, reads.Replication{
 		RequestIndex: r.requestReadIndex, HasReached: r.hasReached, MayExtendReads: r.mayExtendReads, IsStopped: isStopped,

@@ -44,14 +44,17 @@ func (n *pair) isLostInRestore(id ir.MessageID, survivor backup, restarted []str
 	return n.getOverview(alpha).Restore.UnknownRanges[0].First <= id.Sequence
 }
 
-func TestKnownIssueRunningCopyHidesASurvivor(t *testing.T) {
+func TestRunningCopiesDoNotHideASurvivor(t *testing.T) {
 	t.Parallel()
-	n, last, survivor := startCopiesBehindSurvivor(t)
-	knownissue.Expect(t, n.isLostInRestore(last, survivor, n.listReplicas(alpha)[1:]),
-		"a restore loses a message of the surviving disk, because one copy has kept running")
+	for runningCount := 1; runningCount <= 3; runningCount++ {
+		n, last, survivor := startCopiesBehindSurvivor(t)
+		if n.isLostInRestore(last, survivor, n.listReplicas(alpha)[runningCount:]) {
+			t.Errorf("a restore loses a message of the surviving disk, because %d copies have kept running", runningCount)
+		}
+	}
 }
 
-func TestKnownIssueSnapshotOfAWaitingLeaderHidesASurvivor(t *testing.T) {
+func TestSnapshotOfAWaitingLeaderDoesNotHideASurvivor(t *testing.T) {
 	t.Parallel()
 	n, last, survivor := startCopiesBehindSurvivor(t)
 	replicas := n.listReplicas(alpha)
@@ -64,8 +67,9 @@ func TestKnownIssueSnapshotOfAWaitingLeaderHidesASurvivor(t *testing.T) {
 	n.Disks[replicas[0]] = storagetest.NewMemoryDisk(false)
 	n.Start(replicas[0])
 	n.requireAwaitedRestore(alpha, time.Minute)
-	knownissue.Expect(t, n.isLostInRestore(last, survivor, replicas),
-		"a restore loses a message of the surviving disk, because one replica has a snapshot of the waiting leader")
+	if n.isLostInRestore(last, survivor, replicas) {
+		t.Error("a restore loses a message of the surviving disk, because one replica has a snapshot of the waiting leader")
+	}
 }
 
 func TestKnownIssueForcedVolumeSnapshotsDoNotWaitForASurvivor(t *testing.T) {
@@ -104,12 +108,50 @@ func TestVolumeSnapshotsThatHaveWaitedDoNotHideASurvivor(t *testing.T) {
 	n.requireRestoreWith(last)
 }
 
-func TestKnownIssueWaitingBlocksOfVolumeSnapshotsCountAsServed(t *testing.T) {
+func TestVolumeSnapshotsThatHaveCompactedOrRunDoNotHideASurvivor(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"compacted snapshots", "survivor with an empty log", "running snapshots"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := startPair(t, "committee")
+			replicas := n.listReplicas(alpha)
+			n.compactsLog = name != "running snapshots"
+			n.startAll(replicas)
+			n.exchangeMessages()
+			snapshots := n.copyDisks(replicas...)
+			last := n.saveMessage(alpha, "last")
+			n.waitForExecution(last)
+			n.powerOff(n.listRelayers())
+			if n.World.RunFor(10 * time.Second); name == "survivor with an empty log" {
+				n.recoverBySnapshot(replicas[3])
+				n.compactsLog = false
+			}
+			survivor := n.copyDisks(replicas[3])
+			n.restartFrom(snapshots)
+			for range 12 { // Each election appends entries.
+				n.World.RunFor(20 * time.Second)
+				n.startAll(replicas)
+			}
+			n.World.RunFor(20 * time.Second)
+			n.closeReplicas(replicas[3:])
+			if n.Disks[replicas[3]] = survivor[replicas[3]]; name == "running snapshots" {
+				n.startAll(replicas[3:])
+				n.World.RunFor(20 * time.Second)
+				n.closeReplicas(replicas[3:])
+			}
+			n.closeReplicas(replicas[:3])
+			n.requireRestoreWith(last)
+		})
+	}
+}
+
+func TestWaitingBlocksOfVolumeSnapshotsDoNotCountAsServed(t *testing.T) {
 	t.Parallel()
 	n := startPair(t, "committee")
 	n.exchangeMessages()
 	replicas := n.listReplicas(alpha)
-	snapshots := n.copyDisks(replicas...)
+	n.World.RunFor(10 * time.Second)
+	snapshots, snapshotHeight := n.copyDisks(replicas...), n.GetReplica(replicas[0]).GetStatus().AppliedHeight
 	n.waitForExecution(n.saveMessage(alpha, "lost"))
 	n.powerOff(n.listRelayers())
 	n.World.RunFor(time.Second)
@@ -117,12 +159,16 @@ func TestKnownIssueWaitingBlocksOfVolumeSnapshotsCountAsServed(t *testing.T) {
 	backupState := &raftlog.StoredState{Applied: raftlog.Applied{Height: status.AppliedHeight, Time: status.AppliedTime}}
 	n.restartFrom(snapshots)
 	n.World.RunFor(time.Minute)
+	if height := n.GetReplica(replicas[0]).GetVerifiedHeight(); height != snapshotHeight {
+		t.Errorf("the verified height of a volume snapshot is %d, expected %d", height, snapshotHeight)
+	}
 	n.closeReplicas(replicas)
 	disk := n.Disks[replicas[0]]
 	comparison, err := raftlog.CompareDisk(disk.Log(), disk.State(), backupState)
 	n.requireNoError(err)
-	knownissue.Expect(t, comparison.ServiceTime > backupState.Time,
-		"a volume snapshot that has not served counts as having a later block than a newer backup")
+	if comparison.ServiceTime == 0 || comparison.ServiceTime >= backupState.Time {
+		t.Errorf("the ServiceTime of a volume snapshot is %d, expected one before the newer backup's %d", comparison.ServiceTime, backupState.Time)
+	}
 }
 
 // requireRestoreWith restores alpha, whose replicas are down, and checks that last is its last message.

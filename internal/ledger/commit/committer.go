@@ -29,15 +29,16 @@ type Config struct {
 // saved mark of Digests, and the streams of Uploader.
 type Parts struct {
 	// Save writes the machine's memory to State.
-	Save      func()
-	State     storage.State
-	Log       *raftlog.Log
-	Applied   *raftlog.Applied
-	TermSpans *raftlog.TermSpans
-	Node      *consensus.Node
-	Proof     *proof.Proof
-	Digests   *digest.Comparer
-	Uploader  *snapshot.Uploader
+	Save        func()
+	State       storage.State
+	Log         *raftlog.Log
+	Applied     *raftlog.Applied
+	TermSpans   *raftlog.TermSpans
+	LastService *raftlog.LastService
+	Node        *consensus.Node
+	Proof       *proof.Proof
+	Digests     *digest.Comparer
+	Uploader    *snapshot.Uploader
 }
 
 // Committer makes the machine's state durable in the background and compacts the log behind it.
@@ -119,6 +120,7 @@ func (c *Committer) beginStateCommit() (write func() error, finish func()) {
 	c.counters.StateCommits++
 	c.parts.Save()
 	c.parts.State.Set([]byte(raftlog.TermSpansKey), c.parts.TermSpans.Encode())
+	c.parts.State.Set([]byte(raftlog.LastServiceKey), c.parts.LastService.Encode(c.parts.Applied))
 	return c.parts.State.BeginCommit(c.parts.Applied.ToPosition())
 }
 

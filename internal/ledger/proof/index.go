@@ -28,6 +28,7 @@ type Proof struct {
 	group        *group.Group
 	node         *consensus.Node
 	log          *raftlog.Log
+	lastService  *raftlog.LastService
 	hasWitnesses bool
 	// handleAdvance is called when a commit or a report has moved index.
 	handleAdvance func()
@@ -39,14 +40,17 @@ type Proof struct {
 	servingTerm uint64
 	// leaderIndex is the proven index that the current leader has reported, or 0.
 	leaderIndex uint64
-	// servicePosition is the last entry with service blocks up to scannedIndex, or zero if the log has none.
+	// servicePosition is the last entry with service blocks up to scannedIndex, or zero if none is known.
 	servicePosition raftlog.Position
 	scannedIndex    uint64
 }
 
 // New returns the proof of the log of node, of a machine with or without witnesses. Its index starts at 0.
-func New(env *eventloop.Loop, members *group.Group, node *consensus.Node, log *raftlog.Log, hasWitnesses bool, handleAdvance func()) *Proof {
-	return &Proof{env: env, group: members, node: node, log: log, hasWitnesses: hasWitnesses, handleAdvance: handleAdvance}
+func New(
+	env *eventloop.Loop, members *group.Group, node *consensus.Node, log *raftlog.Log, lastService *raftlog.LastService,
+	hasWitnesses bool, handleAdvance func(),
+) *Proof {
+	return &Proof{env: env, group: members, node: node, log: log, lastService: lastService, hasWitnesses: hasWitnesses, handleAdvance: handleAdvance}
 }
 
 // GetIndex returns the proven index.
@@ -127,21 +131,29 @@ func (p *Proof) ReceiveProvenIndex(peer *group.Member, reader *wire.Reader) erro
 
 // Report is the content of a group.FrameProvenPosition.
 type Report struct {
-	// Service is the last proven entry with service blocks, or zero if the sender has read none after its log's base.
+	// Service is the last proven entry with service blocks, or zero if the sender knows none.
 	Service raftlog.Position
-	// ServiceTerm is the term of the last service block after that base, proven or not, or 0.
+	// ServiceTerm is the term of the last known service block, proven or not, or 0.
 	ServiceTerm uint64
-	// Base is that base, which is proven and may have no service block. It is zero if its term is unverified.
+	// Base is the log's base, which is proven and may have no service block. It is zero if its term is unverified.
 	Base raftlog.Position
 }
 
 // HasServiceBlocks reports whether the entry at index, which must follow the log's base, has service blocks.
 func (p *Proof) HasServiceBlocks(index uint64) bool { return hasServiceBlocks(p.log.ReadEntry(index)) }
 
-// SendProvenPosition sends a polling peer a Report. A current member of a term that has served sends nothing, because
-// its leader proves more.
+// HasServingTerm reports whether this session has accepted a service block of the current term.
+func (p *Proof) HasServingTerm() bool { return p.servingTerm == p.node.GetTerm() }
+
+// HasAppliedNoServiceFrom reports whether the applied state is known to have no service block at or after position.
+func (p *Proof) HasAppliedNoServiceFrom(position raftlog.Position) bool {
+	return p.lastService.IsKnownBefore(position)
+}
+
+// SendProvenPosition sends peer a Report. A current member of a term that has served sends nothing, because its leader
+// proves more.
 func (p *Proof) SendProvenPosition(peer *group.Member, isCurrent bool) {
-	if !peer.AcceptsProvenPosition() || isCurrent && p.servingTerm == p.node.GetTerm() {
+	if !peer.AcceptsProvenPosition() || isCurrent && p.HasServingTerm() {
 		return
 	}
 	for index := p.index; index > max(p.scannedIndex, p.log.GetBaseIndex()); index-- {
@@ -151,6 +163,9 @@ func (p *Proof) SendProvenPosition(peer *group.Member, isCurrent bool) {
 		}
 	}
 	p.scannedIndex = p.index
+	if applied := p.lastService.Position; applied.Index <= p.index && p.servicePosition.IsBefore(applied) {
+		p.servicePosition = applied
+	}
 	serviceTerm := max(p.servicePosition.Term, p.FindUnprovenTerm(p.log.GetLast().Index))
 	base := raftlog.Position{Term: p.log.GetTerm(p.log.GetBaseIndex()), Index: p.log.GetBaseIndex()}
 	if raftlog.IsUnverifiedTerm(base.Term) {
@@ -160,7 +175,7 @@ func (p *Proof) SendProvenPosition(peer *group.Member, isCurrent bool) {
 	p.env.Send(peer.Name, base.Append(wire.AppendUint(frame, serviceTerm)))
 }
 
-// ReceiveProvenPosition handles a group.FrameProvenPosition on a replica that has not joined its group.
+// ReceiveProvenPosition handles a group.FrameProvenPosition. It proves entries only of a replica that has not joined its group.
 func (p *Proof) ReceiveProvenPosition(reader *wire.Reader) (Report, error) {
 	report := Report{
 		Service: raftlog.ReadPosition(reader), ServiceTerm: reader.Bounded(raftlog.MaxValue), Base: raftlog.ReadPosition(reader),
@@ -168,7 +183,7 @@ func (p *Proof) ReceiveProvenPosition(reader *wire.Reader) (Report, error) {
 	if err := reader.Finish(); err != nil {
 		return Report{}, err
 	}
-	if p.log.Contains(report.Service) {
+	if !p.node.IsJoined() && p.log.Contains(report.Service) {
 		p.RaiseIndex(report.Service.Index)
 	}
 	return report, nil

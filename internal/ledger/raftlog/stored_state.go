@@ -68,6 +68,9 @@ func CompareDisk(log storage.Log, state storage.State, backup *StoredState) (Dis
 		return DiskComparison{}, storage.NewCorruptionError("the state ends at entry %d, but the log's base is %d", stored.Index, base)
 	}
 	result := DiskComparison{HasBackup: stored.includesLastBlock(backup), ServiceTime: stored.getServiceTime()}
+	if service := DecodeLastService(state.Get([]byte(LastServiceKey)), &stored.Applied); service.Index > 0 {
+		result.ServiceTime = service.Time
+	}
 	for index, height := stored.Index+1, stored.Height; index <= log.GetLastIndex() && !result.HasBackup; index++ {
 		entries, err := log.Read(index, index+1, MaxBlockSize)
 		if err != nil {

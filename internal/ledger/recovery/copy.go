@@ -134,12 +134,13 @@ func (r *Recovery) receiveProvenPosition(peer *group.Member, reader *wire.Reader
 // the proven entry has service blocks, the entries of its history that have none. Only a rollback gives such a log.
 func (r *Recovery) hidesLaterBlocks(proven raftlog.Position, isService bool) bool {
 	last, baseIndex := r.log.GetLast(), r.log.GetBaseIndex()
-	isCompacted := proven.Index < baseIndex && proven.Term <= r.log.GetTerm(baseIndex)
-	if proven.Index == 0 || last.IsBefore(proven) || isCompacted {
+	isMissingInState := isService && r.proof.HasAppliedNoServiceFrom(proven)
+	isCompacted := proven.Index < baseIndex && proven.Term <= r.log.GetTerm(baseIndex) || proven.Index == baseIndex && r.log.Contains(proven)
+	if proven.Index == 0 || last.IsBefore(proven) || isCompacted && !isMissingInState {
 		return false
 	}
 	// A waiting leader may have reused the term of the proven entry.
-	if r.log.Contains(proven) && (!isService || proven.Index == baseIndex || r.proof.HasServiceBlocks(proven.Index)) {
+	if proven.Index > baseIndex && r.log.Contains(proven) && (!isService || r.proof.HasServiceBlocks(proven.Index)) {
 		return false
 	}
 	for index := last.Index; ; index-- {
@@ -147,11 +148,15 @@ func (r *Recovery) hidesLaterBlocks(proven raftlog.Position, isService bool) boo
 		switch {
 		case raftlog.IsUnverifiedTerm(term):
 			if index == baseIndex {
-				return r.isUnverifiedBaseBefore(proven)
+				return r.isUnverifiedBaseBefore(proven, isMissingInState)
 			}
 		case raftlog.Position{Term: term, Index: index}.IsBefore(proven):
 			return true
-		case !isService || index == baseIndex || raftlog.GetHistory(term) != raftlog.GetHistory(proven.Term) || r.proof.HasServiceBlocks(index):
+		case !isService || raftlog.GetHistory(term) != raftlog.GetHistory(proven.Term):
+			return false
+		case index == baseIndex:
+			return isMissingInState
+		case r.proof.HasServiceBlocks(index):
 			return false
 		}
 	}
@@ -159,8 +164,11 @@ func (r *Recovery) hidesLaterBlocks(proven raftlog.Position, isService bool) boo
 
 // isUnverifiedBaseBefore reports whether the verified blocks of a state, whose log's base has an unverified term, are
 // known to end before proven. That term may be of a restore's history, and so says little about those blocks.
-func (r *Recovery) isUnverifiedBaseBefore(proven raftlog.Position) bool {
+func (r *Recovery) isUnverifiedBaseBefore(proven raftlog.Position, isMissingInState bool) bool {
 	baseIndex, verifiedTerm := r.log.GetBaseIndex(), r.lifecycle.GetTermSpans().FindLastVerifiedTerm()
+	if isMissingInState {
+		return raftlog.GetHistory(verifiedTerm) <= raftlog.GetHistory(proven.Term)
+	}
 	if verifiedTerm == 0 {
 		return proven.Index > baseIndex && raftlog.GetHistory(proven.Term) == raftlog.GetHistory(r.log.GetTerm(baseIndex))
 	}

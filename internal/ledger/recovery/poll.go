@@ -48,6 +48,10 @@ func (r *Recovery) RepeatPoll() {
 // sendPolls also asks the members that have answered, because one of them may lead by now.
 func (r *Recovery) sendPolls() {
 	for _, peer := range r.group.Peers {
+		// A rolled-back member that has kept running does not poll for it. One that has sent no frame may be of any release.
+		if !r.node.IsJoined() && peer.Incarnation != 0 {
+			r.proof.SendProvenPosition(peer, false)
+		}
 		// A poll that succeeds at once needs no fence, and so no log entry.
 		r.sendPoll(peer, !r.node.IsJoined() && r.attemptCount > 1)
 	}

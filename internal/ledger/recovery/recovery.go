@@ -141,7 +141,7 @@ func (r *Recovery) ReceiveFrame(peer *group.Member, kind byte, reader *wire.Read
 			err = r.receiveFence(reader)
 		}
 	case group.FrameProvenPosition:
-		if isForThisIncarnation && !r.node.IsJoined() {
+		if isForThisIncarnation && (!r.node.IsJoined() || !r.proof.HasServingTerm()) {
 			err = r.receiveProvenPosition(peer, reader)
 		}
 	case group.FrameKnownRestore:

@@ -22,14 +22,21 @@ A model tester (restore) then found three more ways to lose 100 to 220 messages 
 | The survivor had recovered by a snapshot, and no service block followed | It reported no position | It also reports its log's base. That may have no service block, so it proves no entry of a peer, and counts only against unverified terms | `TestCopiesThatHaveRunDoNotHideASurvivorWithAnEmptyLog` |
 | Volume snapshots had waited for a witness | They wait in an ordinary term | Entries without service blocks do not count against a service block of their history, with or without a restore. Without a rollback, no log is ahead of a committed entry that it lacks | `TestVolumeSnapshotsThatHaveWaitedDoNotHideASurvivor` |
 
-Term spans alone cannot replace the log here: they do not tell a service block from a waiting one in an ordinary term, and their format is released.
-For the same reason, `ledger restore --from` counts the blocks that volume snapshots have added while they waited (`TestKnownIssueWaitingBlocksOfVolumeSnapshotsCountAsServed`). A second key in the state would fix that, and was not tried.
+Term spans alone cannot replace the log here: they do not tell a service block from a waiting one in an ordinary term, and their format is released. Five cases therefore stayed open at first.
+They have one cause, that the last service block was known only from the log, and one gap, that only a starting member heard of a survivor.
 
-**Not covered.** A copy that keeps running does not poll. One that got its state as a snapshot of the waiting leader compares only indices, and misses a survivor that is ahead by fewer entries than the copies wrote while they waited.
-Volume snapshots that have waited still win if they have compacted those entries, or if the survivor's log has no service block.
-In these cases the survivor's data is set aside, and the restore prints the height from which it continues.
-`TestKnownIssueRunningCopyHidesASurvivor` and `TestKnownIssueSnapshotOfAWaitingLeaderHidesASurvivor` show them. The state's term spans could replace the indices, but they have heights, which the poll's answer lacks. That was not built.
+| Case | Fix | Test |
+|---|---|---|
+| A copy had a snapshot of the waiting leader, with more entries than the survivor | A second pair in the state has the last service block, and replaces the comparison of indices | `TestSnapshotOfAWaitingLeaderDoesNotHideASurvivor` |
+| Volume snapshots had compacted their waiting entries | The same | `TestVolumeSnapshotsThatHaveCompactedOrRunDoNotHideASurvivor` |
+| The survivor's log had no service block, against volume snapshots | It reports the block in that pair | The same |
+| `ledger restore --from` counted the waiting blocks of volume snapshots, in steps 3 and 4 | Both use that pair | `TestWaitingBlocksOfVolumeSnapshotsDoNotCountAsServed` |
+| One to three copies, or volume snapshots, kept running | A starting member sends its position before each poll, and a member whose term has not served compares it | `TestRunningCopiesDoNotHideASurvivor`, and the second test |
+
+Each case failed without the fix. The pair has the state's height, because an earlier release keeps it without updating it.
+
+**Not covered.** A state that an earlier release wrote last has no valid pair until its next service block, and is compared as before. A running member of such a release ignores the survivor.
 
 **Tests.** `TestCopiesThatHaveRunDoNotHideASurvivor` failed for all three remedies without the fix. `TestRestoreContinuesFromASurvivorThatReturnsAfterCopiesHaveRun` has real processes.
 
-**Cost.** Those replicas get the survivor's state over the network.
+**Cost.** Those replicas get the survivor's state over the network. Each state commit has one more pair of about 30 bytes, and each poll one more frame.
