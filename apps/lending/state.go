@@ -42,6 +42,8 @@ type Position struct {
 	Recipient string `json:"recipient,omitempty"`
 }
 
+func (p *Position) isOpen() bool { return p.State == PositionOpening || p.State == PositionLocked }
+
 // Loan is a granted loan, on the ledger that lent it.
 type Loan struct {
 	Loan             string `json:"loan"`

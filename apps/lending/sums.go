@@ -36,8 +36,7 @@ func (s *recordSums) findTerm(key string, value []byte) (sum *uint64, amount uin
 	case strings.HasPrefix(key, prefixBalance):
 		return &s.Balances, mustDecode[uint64](value)
 	case strings.HasPrefix(key, prefixPosition):
-		position := mustDecode[Position](value)
-		if position.State == PositionOpening || position.State == PositionLocked {
+		if position := mustDecode[Position](value); position.isOpen() {
 			return &s.Locked, position.Collateral
 		}
 	case strings.HasPrefix(key, prefixLoan):

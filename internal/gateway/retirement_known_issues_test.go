@@ -1,14 +1,9 @@
 package gateway_test
 
 import (
-	"encoding/json"
 	"testing"
 
-	"github.com/fallowmere/hopgate/app"
-	"github.com/fallowmere/hopgate/apps/lending"
-	"github.com/fallowmere/hopgate/internal/gateway/gatewaytest"
 	"github.com/fallowmere/hopgate/internal/knownissue"
-	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -42,36 +37,4 @@ func TestKnownIssueLedgerRetiredUnderRulesVersion4TakesCalls(t *testing.T) {
 	f.setPhaseOfHub(registry.PhaseRetired)
 	knownissue.Expect(t, f.hub.Execute(&ir.Call{Application: "script", Input: []byte("set:key")})[0].Err == nil,
 		"a call changes the state of a retired ledger, which cannot be restored")
-}
-
-// The loan is repaid, so the lender has no open loan that would stop its retirement.
-func TestKnownIssueCancelledReleaseLeavesItsCollateralLocked(t *testing.T) {
-	t.Parallel()
-	parsed, err := topology.Parse([]byte(description))
-	expectEqual(t, "the error of Parse", err, nil)
-	applications := []app.Application{lending.Application{}}
-	n := gatewaytest.NewFromConfig(t, gatewaytest.Config{Seed: 1, Topology: parsed, Applications: applications, ShadowApplications: applications})
-	f := &fixture{n, t, n.GetLedger("alpha"), n.GetLedger("hub"), n.GetLedger("beta")}
-	callLending := func(ledger *gatewaytest.Ledger, input string) *ir.Error {
-		return ledger.Execute(&ir.Call{Application: lending.Name, Input: []byte(input)})[0].Err
-	}
-	getTotals := func(ledger *gatewaytest.Ledger) (totals lending.Totals) {
-		output, refusal := ledger.QueryApplication(lending.Name, []byte(`{"method":"totals"}`))
-		expectCode(t, refusal, "")
-		expectEqual(t, "the error of Unmarshal", json.Unmarshal(output, &totals), nil)
-		return totals
-	}
-	expectCode(t, callLending(f.alpha, `{"method":"mint","account":"admin","amount":1000}`), "")
-	expectCode(t, callLending(f.hub, `{"method":"fund","amount":5000}`), "")
-	expectCode(t, callLending(f.hub, `{"method":"set_price","ledger":"alpha","price":1000}`), "")
-	expectCode(t, callLending(f.alpha, `{"method":"borrow","ledger":"hub","collateral":300,"amount":200}`), "")
-	f.Settle(ir.Minute)
-	f.GetLink("hub", "alpha").IsCut = true
-	expectCode(t, callLending(f.hub, `{"method":"repay","loan":"alpha/1"}`), "")
-	expectEqual(t, "the lent sum", getTotals(f.hub).Lent, 0)
-	f.setPhaseOfHub(registry.PhaseCancelling)
-	f.Settle(ir.Minute)
-	f.setPhaseOfHub(registry.PhaseRetired)
-	f.Run(ir.Minute)
-	knownissue.Expect(t, getTotals(f.alpha).Locked == 300, "the collateral of a repaid loan stays locked after its lender's retirement")
 }

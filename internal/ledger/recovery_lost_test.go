@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/ledger/recovery"
 	"github.com/fallowmere/hopgate/internal/storage/storagetest"
 )
@@ -130,6 +131,24 @@ func TestMembersThatWereDeclaredLostRejoin(t *testing.T) {
 		}
 		g.checkConvergence()
 	})
+}
+
+// Such a member would also answer a probe while it leads.
+func TestKnownIssueLostMemberOfAnEarlierReleaseStaysExcluded(t *testing.T) {
+	t.Parallel()
+	g := newTestGroup(t, 1, 5, nil)
+	g.commitOnMajority()
+	lost := g.replicas[0]
+	for _, losses := range g.startWithOwnLosses(g.replicas[1:]...) {
+		losses[lost.name] = recovery.MemberLost
+	}
+	g.commitNext()
+	g.world.Partition(getNames(lost), getNames(g.replicas[1:]...))
+	g.start(lost)
+	g.world.RunFor(time.Second)
+	lost.group.Self.Incarnation |= 8
+	g.world.Heal()
+	knownissue.Expect(t, !g.world.RunUntil(lost.recovery.IsCurrent, time.Minute), "a returning member of release 54749450 does not recover")
 }
 
 // Only one follower excludes the leader, which therefore stays.

@@ -32,8 +32,8 @@ type Retirement struct {
 	// AllowsPartition accepts the loss of every path between two other ledgers.
 	AllowsPartition bool
 	// CheckApplications, unless nil, fails if an application's state still needs the ledger's links. It runs before
-	// and after the draining, while the ledger can return to service.
-	CheckApplications func(ctx context.Context, ledgerName string) error
+	// and after the draining, while the ledger can return to service. reachableLedgers may lack ledgerName.
+	CheckApplications func(ctx context.Context, ledgerName string, reachableLedgers []string) error
 }
 
 // minCancellationTimeout is the shortest wait for the cancellations of a retirement that is not forced.
@@ -99,10 +99,16 @@ func (o *Operator) checkRetirement(ledger *registry.Ledger, options Retirement) 
 }
 
 func (o *Operator) checkApplications(ctx context.Context, id ir.LedgerID, options Retirement) error {
-	if options.CheckApplications == nil || o.current.GetPhase(id) > registry.PhaseDraining || !o.states[id].isReachable() {
+	if options.CheckApplications == nil || o.current.GetPhase(id) > registry.PhaseDraining {
 		return nil
 	}
-	return options.CheckApplications(ctx, o.current.GetLedgerName(id))
+	var reachableLedgers []string
+	for _, state := range o.GetStatus().Ledgers {
+		if state.isReachable() {
+			reachableLedgers = append(reachableLedgers, state.Ledger)
+		}
+	}
+	return options.CheckApplications(ctx, o.current.GetLedgerName(id), reachableLedgers)
 }
 
 func (o *Operator) listUnreachableLedgers() (names []string) {

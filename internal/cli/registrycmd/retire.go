@@ -22,7 +22,9 @@ func newLedgerRetireCommand(c *command.Context) *cobra.Command {
 	retire := newChangeCommand(c, "retire LEDGER", "Drain a ledger's messages, remove its links, and keep its proofs valid", cobra.ExactArgs(1),
 		func(ctx context.Context, operator *rollout.Operator, arguments []string) error {
 			if !abandonsLoans {
-				options.CheckApplications = func(ctx context.Context, name string) error { return checkLoans(ctx, c, name) }
+				options.CheckApplications = func(ctx context.Context, name string, reachableLedgers []string) error {
+					return checkLoans(ctx, c, name, reachableLedgers)
+				}
 			}
 			return operator.RetireLedger(ctx, arguments[0], options)
 		})
@@ -38,9 +40,9 @@ func newLedgerRetireCommand(c *command.Context) *cobra.Command {
 	return retire
 }
 
-// checkLoans fails if the ledger called name holds the collateral of a loan, or has an active loan. Only a message
-// between both of a loan's ledgers releases its collateral.
-func checkLoans(ctx context.Context, c *command.Context, name string) error {
+// checkLoans fails if the ledger called name holds the collateral of a loan or has an active loan, or if another one
+// holds collateral for it. Only a message between both of a loan's ledgers releases its collateral.
+func checkLoans(ctx context.Context, c *command.Context, name string, reachableLedgers []string) error {
 	network, err := client.Open(string(c.Directory), client.Options{Name: c.Client})
 	if err != nil {
 		return err
@@ -49,18 +51,39 @@ func checkLoans(ctx context.Context, c *command.Context, name string) error {
 	if network.Registry().GetApplication(lending.Name) == nil {
 		return nil
 	}
+	for _, ledgerName := range reachableLedgers {
+		description, err := describeOpenLoans(ctx, network, ledgerName, name)
+		if err != nil {
+			return fmt.Errorf("cannot read the loans of %s: %w; --abandon-loans skips this check", ledgerName, err)
+		}
+		if description != "" {
+			return ir.Errorf(ir.CodeInvalidArgument, "ledger %s has open loans, with %s. Repay or liquidate them, after `hopgate "+
+				"ledger resume %[1]s` if it is draining, and wait for their releases, or pass --abandon-loans to leave their "+
+				"collateral locked", name, description)
+		}
+	}
+	return nil
+}
+
+// describeOpenLoans returns what the ledger called ledgerName has of the loans that need retiring, or "".
+func describeOpenLoans(ctx context.Context, network *client.Client, ledgerName, retiring string) (string, error) {
+	query := func(request lending.Request, response any) error {
+		encoded, err := network.Query(ctx, ledgerName, lending.Name, app.EncodeJSON(request))
+		if err != nil {
+			return err
+		}
+		return json.Unmarshal(encoded, response)
+	}
 	var totals lending.Totals
-	encoded, err := network.Query(ctx, name, lending.Name, app.EncodeJSON(lending.Request{Method: "totals"}))
-	if err == nil {
-		err = json.Unmarshal(encoded, &totals)
+	switch err := query(lending.Request{Method: "totals"}, &totals); {
+	case ledgerName == retiring && (totals.Locked > 0 || totals.Lent > 0):
+		return fmt.Sprintf("%d locked as collateral and %d lent", totals.Locked, totals.Lent), err
+	case totals.Locked == 0:
+		return "", err
 	}
-	if err != nil {
-		return fmt.Errorf("cannot read the loans of %s: %w; --abandon-loans skips this check", name, err)
+	var position *lending.Position
+	if err := query(lending.Request{Method: "first_open_position", Ledger: retiring}, &position); position == nil {
+		return "", err
 	}
-	if totals.Locked == 0 && totals.Lent == 0 {
-		return nil
-	}
-	return ir.Errorf(ir.CodeInvalidArgument, "ledger %s has open loans, with %d locked as collateral and %d lent. Repay or "+
-		"liquidate them, after `hopgate ledger resume %[1]s` if it is draining, or pass --abandon-loans to leave their "+
-		"collateral locked", name, totals.Locked, totals.Lent)
+	return fmt.Sprintf("the collateral of %s still locked on %s", position.Loan, ledgerName), nil
 }

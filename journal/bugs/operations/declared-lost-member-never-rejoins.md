@@ -26,4 +26,4 @@ The command refuses to start while X answers, and an old disk that looks like an
 
 **Tests.** `TestMembersThatWereDeclaredLostRejoin` (intact and empty disks, and a survivor that misses the return), `TestExclusionLastsWhileTheMemberLeads`. The tester's script passes in its three variants.
 
-**Cost.** No new frame kind. A returning process of 54749450 or earlier would answer a probe as a leader too, so it gets none and stays excluded until it is upgraded. A survivor that hears X first as the leader excludes it until that term ends.
+**Cost.** No new frame kind. A returning process of 54749450 or earlier would answer a probe as a leader too, so it gets none and stays excluded until it is upgraded (`TestKnownIssueLostMemberOfAnEarlierReleaseStaysExcluded`). Its answer to a poll does not show whether it leads, so no rule of the survivors can readmit it safely. A survivor that hears X first as the leader excludes it until that term ends.

@@ -14,5 +14,9 @@ Refusing calls at admission would cover rules version 4, but refuses whole trans
 
 **Cost.** The command needs a client that may query.
 
-**Left.** A ledger that was retired under rules version 4 keeps them. A release that `--cancel-pending` cancels, or a loan with a ledger that does not answer, leaves its collateral locked.
-`TestKnownIssueLedgerRetiredUnderRulesVersion4TakesCalls` and `TestKnownIssueCancelledReleaseLeavesItsCollateralLocked` show the first two.
+**A release that had not arrived.** A repaid loan is in neither sum of its lender, so `--cancel-pending` cancelled its release. A lender that did not answer was not checked at all.
+The collateral's ledger knows both cases, so the command now asks every ledger that answers, and those with locked collateral for their first open position with that lender.
+That query is decoded apart from the calls, whose errors are part of a block. A replica of an earlier release lacks it, and the command then refuses.
+`TestLenderIsNotRetiredBeforeItsReleaseHasArrived` has both cases, and replaces the expected failure, which set the phases without the command.
+
+**Left.** A ledger that was retired under rules version 4 still takes calls (`TestKnownIssueLedgerRetiredUnderRulesVersion4TakesCalls`).

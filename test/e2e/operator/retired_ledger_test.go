@@ -124,6 +124,26 @@ func TestLedgerWithAnOpenLoanIsNotRetired(t *testing.T) {
 	requireFailure(t, call("b", `{"method":"mint","account":"admin","amount":1}`), "ledger b is retired")
 }
 
+// The loan is repaid, so its lender has no active one.
+func TestLenderIsNotRetiredBeforeItsReleaseHasArrived(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Options{Topology: pairTopology})
+	call := func(ledgerName, input string, flags ...string) {
+		network.MustRun(append([]string{"call", "--ledger", ledgerName, "--app", "lending", "--input", input}, flags...)...)
+	}
+	call("a", `{"method":"mint","account":"admin","amount":1000}`)
+	call("b", `{"method":"fund","amount":5000}`)
+	call("b", `{"method":"set_price","ledger":"a","price":1000}`)
+	call("a", `{"method":"borrow","ledger":"b","collateral":300,"amount":200}`, "--wait")
+	network.MustRun("chaos", "halt", "a", "b")
+	call("b", `{"method":"repay","loan":"a/1"}`)
+	const refusal = "the collateral of a/1 still locked on a"
+	requireFailure(t, network.Run("ledger", "retire", "b", "--drain-timeout", "0s", "--cancel-pending"), refusal)
+	network.MustRun("down", "b")
+	requireFailure(t, network.Run("ledger", "retire", "b", "--force"), refusal)
+	network.MustRun("ledger", "retire", "b", "--force", "--abandon-loans", "--dry-run")
+}
+
 func TestKnownIssueDrainOmitsRunningRetiredReplicas(t *testing.T) {
 	t.Parallel()
 	network := testnet.Start(t, testnet.Options{Topology: pairTopology})
