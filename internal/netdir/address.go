@@ -50,6 +50,8 @@ type ReplicaStatus struct {
 	VerifiedHeight uint64 `json:"verified_height,omitempty"`
 	// DroppedBlocks has the blocks that a restore has dropped from this replica's log, and that the ledger lacks.
 	DroppedBlocks []DroppedBlocks `json:"dropped_blocks,omitempty"`
+	// AbandonedPaths has the data that this replica has set aside, and that may have blocks which the ledger lacks.
+	AbandonedPaths []string `json:"abandoned_paths,omitempty"`
 	// RestoreProgress is the result of Directory.LoadRestoreProgress at the replica's start.
 	RestoreProgress string `json:"restore_progress,omitempty"`
 	// HasOriginalDisk is ledger.Replica.HasOriginalDisk.

@@ -27,6 +27,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/stage"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/storage"
+	"github.com/fallowmere/hopgate/internal/storage/datadir"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -194,7 +195,7 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) api.Server 
 			FirstStartToken: status.FirstStartToken, AwaitsPermit: status.AwaitsPermit, ProcessToken: processToken,
 			HasOriginalDisk: hasOriginalDisk, IsDrained: n.isDrained.Load(), RestoredHeight: restoredHeight, RestoreProgress: restoreProgress,
 			VerifiedHeight: verifiedHeight,
-			DroppedBlocks:  droppedBlocks,
+			DroppedBlocks:  droppedBlocks, AbandonedPaths: datadir.ListAbandoned(n.Directory.GetDataDirectory(n.Name)),
 		})
 	})
 	return api.NewServer(api.Config{

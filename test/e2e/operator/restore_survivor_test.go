@@ -81,6 +81,27 @@ func TestRestoreContinuesFromASurvivorThatReturnsAfterCopiesHaveRun(t *testing.T
 	requireInboxSize(t, network, 2)
 }
 
+func TestRestoreAndLossesNameADiskThatWasSetAside(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Options{Topology: pairTopology})
+	sendMessage(network)
+	path := takeBackup(t, network, "b")
+	sendMessage(network)
+	testnet.WaitUntil(t, "b-r4 has the second message", func() bool { return isCaughtUp(network, "b-r4") })
+	network.MustRun("down", "b")
+	wipeReplicas(network, "b-r1", "b-r2", "b-r3")
+	output := network.MustRun("ledger", "restore", "b", "--from", path, "--discard-disks")
+	setAside, _ := filepath.Glob(filepath.Join(network.Directory.GetDataDirectory("b-r4"), "*.abandoned"))
+	if len(setAside) != 1 {
+		t.Fatalf("b-r4 has set %q aside, expected one generation", setAside)
+	}
+	for _, output := range []string{output, network.Run("ledger", "losses", "b").Stderr} {
+		if !strings.Contains(output, setAside[0]) || strings.Count(output, ".abandoned") != 1 {
+			t.Errorf("the output is %q, expected it to name only %s", output, setAside[0])
+		}
+	}
+}
+
 // isCaughtUp reports whether the replica of b called name has applied as many blocks as any other.
 func isCaughtUp(network *testnet.Network, name string) bool {
 	var height, maxHeight uint64
