@@ -53,4 +53,4 @@ but it needs a remedy that is a revocation and no skip.
 - A skipped witness evicts a lost batch after 8 later ones that each follow a pause as long as the outage, while the two ledgers cannot ask each other (`TestKnownIssueLaterBatchesEvictALostBatch`).
   The witness cannot tell those pauses from the outage, so any bounded list has such a run. Claims have the same bound.
 - An optimistic batch has no certificate. Its claim precedes it by the window, so it is evidence at the restart, unless that witness is skipped
-  (`TestKnownIssueLostOptimisticBatchAfterASkipDoesNotStopTheLedger`). No fix was tried.
+  (`TestKnownIssueLostOptimisticBatchAfterASkipDoesNotStopTheLedger`). No fix was tried. The committees' fix would add its 198 bytes to every optimistic batch.

@@ -33,3 +33,4 @@ A verifier of an earlier release refuses a `BoundSourceStatus` as `malformed`.
 was rolled back may have saved an earlier one. `--digest` refuses that proof.
 So `verify --id` can show `id_conflict` for an ID under which a message has executed, which M4 refuses for a proof with a digest (`TestKnownIssueConflictProofWithoutADigestIsAcceptedByID`).
 The validators endorse that statement under rules version 5 too.
+Refusing it was considered again. The honest proof of a true conflict has the same bytes, and it is the source's only proof below rules version 5 or once the digest is released. No flag could accept the one and refuse the other.
