@@ -76,8 +76,12 @@ func (b *Balancer) GetFreeMoveCount(now time.Duration) int {
 // Decide returns the ID of the candidate to which the role should move now, unless the cause is CauseNone.
 // The holder calls it at least once a second, and calls RecordMove if it acts.
 func (b *Balancer) Decide(holder *Report, candidates []Candidate, now time.Duration, random Random) (int, Cause) {
-	id, cause := ChooseTarget(holder, candidates, random)
-	if cause == CauseBusy && !holder.IsLate() { // The move would delay more messages than the machine does.
+	recent := *holder
+	if b.lateness.duration > 0 {
+		recent.WorkDelay = max(recent.WorkDelay, MinLateDelay)
+	}
+	id, cause := ChooseTarget(&recent, candidates, random)
+	if cause == CauseBusy && !recent.IsLate() { // The move would delay more messages than the machine does.
 		cause = CauseNone
 	}
 	if cause != CauseNone && b.anyCause.duration == 0 {
@@ -90,7 +94,10 @@ func (b *Balancer) Decide(holder *Report, candidates []Candidate, now time.Durat
 	isDue = b.saturatedCause.addObservation(cause == CauseSaturated, getThreshold(saturatedSpread), now) || isDue
 	isDue = b.stolenCause.addObservation(cause == CauseStolen, getThreshold(slowSpread), now) || isDue
 	isSlow := b.slowCause.addObservation(cause == CauseSlow, getThreshold(slowSpread), now)
-	b.lateness.observedAt = max(b.lateness.observedAt, now-maxLateObservationGap)
+	if b.lateness.observedAt = max(b.lateness.observedAt, now-maxLateObservationGap); !holder.IsLate() {
+		// A hypervisor withholds the CPU in bursts, so the time between them counts half.
+		b.lateness.observedAt += (now - b.lateness.observedAt) / 2
+	}
 	isLate := b.lateness.addObservation(holder.IsLate(), minLatePersistence+time.Duration(b.spreadFraction*float64(lateSpread)), now) &&
 		b.anyCause.duration >= minLateCausePersistence && isClearGain(holder, cause, id, candidates)
 	// A holder that is on time leaves one of the free moves, so that the role can still leave a slow machine.

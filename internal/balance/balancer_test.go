@@ -282,6 +282,19 @@ func TestStolenTimeDecidesBeforeUtilization(t *testing.T) {
 	}
 }
 
+func TestHolderThatIsLateAtEveryOtherTickLeavesLessStolenTime(t *testing.T) {
+	var balancer Balancer
+	holder, candidates := newStolenReport(0.6, 0.22), []Candidate{{Report: newStolenReport(0.5, 0.02)}}
+	random, cause := rand.New(rand.NewPCG(1, 0)), CauseNone
+	for now := tickInterval; now <= 5*time.Second && cause == CauseNone; now += tickInterval {
+		holder.WorkDelay = now / tickInterval % 2 * MinLateDelay
+		_, cause = balancer.Decide(&holder, candidates, now, random)
+	}
+	if cause != CauseStolen {
+		t.Errorf("the cause within 5 s is %q, expected %q", cause, CauseStolen)
+	}
+}
+
 func TestStandbyHoldsARoleWhileThePrimaryHasStolenTime(t *testing.T) {
 	var delegator Delegator
 	var sampler Sampler

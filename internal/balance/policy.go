@@ -14,6 +14,8 @@ const (
 	// tens of milliseconds at a time, so more delays a role whatever the utilization. Below it, a handover costs more than
 	// it gains (journal/measurements/faults-on-small-machines.md). A target is avoided from stolenMargin.
 	stolenTolerance, stolenMargin = 0.25, 0.12
+	// lateStolenTolerance applies to a holder that is late.
+	lateStolenTolerance = 0.15
 	// A machine is busy from busyPressure, if the holder waits for it: its threads from busyRunQueueRatio, or its
 	// events from busyLoopFraction.
 	busyPressure, busyRunQueueRatio, busyLoopFraction = 0.5, 0.25, 0.5
@@ -111,12 +113,12 @@ func (r *Report) getExpectedStolenFraction() float64 {
 }
 
 // hasLessStolenTimeThan reports whether this machine loses much less of its time than stolenFraction.
-func (r *Report) hasLessStolenTimeThan(stolenFraction float64) bool {
-	return stolenFraction > 2*r.getExpectedStolenFraction()+stolenTolerance
+func (r *Report) hasLessStolenTimeThan(stolenFraction, tolerance float64) bool {
+	return stolenFraction > 2*r.getExpectedStolenFraction()+tolerance
 }
 
 func (r *Report) mayHaveMoreStolenTimeThan(other *Report) bool {
-	return other.hasLessStolenTimeThan(r.getExpectedStolenFraction())
+	return other.hasLessStolenTimeThan(r.getExpectedStolenFraction(), stolenTolerance)
 }
 
 // hasShorterRunQueueThan reports whether this machine has idle CPU, while the saturated holder waits far longer for its own
@@ -174,10 +176,13 @@ func (r *Report) judgeCPU() (cause Cause, maxPressure float64) {
 //
 // No cycle of moves exists while the load is constant. No move goes to a process that is slower than the holder, and each
 // move for CPU goes to much less stolen time, or to about the same and to less load of other processes.
-// The choice is random, weighted by the CPU that would remain, because many holders see the same reports.
+// The choice is random, weighted by the cube of the CPU that would remain, because many holders see the same reports.
 func ChooseTarget(holder *Report, candidates []Candidate, random Random) (id int, cause Cause) {
 	cpuCause, maxPressure := holder.judgeCPU()
-	totalWeight := 0.0
+	totalWeight, tolerance := 0.0, stolenTolerance
+	if holder.IsLate() {
+		tolerance = lateStolenTolerance
+	}
 	for index := range candidates {
 		candidate, reason := candidates[index], cpuCause
 		if holder.causesMachineLoad() && candidate.Cores <= holder.Cores {
@@ -197,7 +202,7 @@ func ChooseTarget(holder *Report, candidates []Candidate, random Random) (id int
 			if reason, gain = CauseSlow, max(freeFraction, minWeight); candidate.mayHaveMoreStolenTimeThan(holder) {
 				gain = minWeight
 			}
-		case candidate.hasLessStolenTimeThan(holder.StolenFraction) && freeFraction > 1-saturatedPressure:
+		case candidate.hasLessStolenTimeThan(holder.StolenFraction, tolerance) && freeFraction > 1-saturatedPressure:
 			reason, gain = CauseStolen, freeFraction
 		case candidate.getExpectedStolenFraction() > holder.StolenFraction+stolenMargin:
 			reason = CauseNone
@@ -211,9 +216,10 @@ func ChooseTarget(holder *Report, candidates []Candidate, random Random) (id int
 			continue
 		}
 		if slices.ContainsFunc(candidates, func(other Candidate) bool { return candidate.mayBeSlowerThan(&other.Report) }) {
-			gain *= minWeight * minWeight
+			gain *= minWeight
 		}
-		if totalWeight += gain; random.Float64()*totalWeight < gain {
+		weight := gain * gain * gain
+		if totalWeight += weight; random.Float64()*totalWeight < weight {
 			id, cause = candidate.ID, reason
 		}
 	}

@@ -15,7 +15,7 @@ import (
 
 const (
 	// MinLateDelay is the Report.WorkDelay from which a holder is late. A message passes a leader several times.
-	MinLateDelay = 60 * time.Millisecond
+	MinLateDelay = 40 * time.Millisecond
 	// maxDelay bounds each delay of a report, so that one long stall does not dominate MeanLocalDelay.
 	maxDelay = time.Second
 	// meanPeriod is the time constant of the moving averages.

@@ -75,6 +75,9 @@ func divideTimes(dividend, divisor time.Duration) float64 {
 
 // Meter measures the intervals between the calls of Measure. The zero value is valid, and safe for concurrent use.
 type Meter struct {
+	// WatchSignal, unless nil, has room for one value, which it has from the first GetLoad of an interval to its end.
+	WatchSignal chan struct{}
+
 	loopBusyTime atomic.Int64
 	// isWatched is set by GetLoad, and cleared by Measure.
 	isWatched atomic.Bool
@@ -103,6 +106,10 @@ func (m *Meter) Measure() (load actor.Load, wasWatched bool) {
 		limits: m.kernel.readLimits(), takenAt: time.Now(),
 	}
 	m.addReading(current)
+	select {
+	case <-m.WatchSignal:
+	default:
+	}
 	return m.getLoads().latest, m.isWatched.Swap(false)
 }
 
@@ -118,7 +125,12 @@ func (m *Meter) addReading(current reading) {
 
 // GetLoad returns the load of the last interval. It is zero before the second call of Measure.
 func (m *Meter) GetLoad() actor.Load {
-	m.isWatched.Store(true)
+	if !m.isWatched.Swap(true) {
+		select {
+		case m.WatchSignal <- struct{}{}:
+		default:
+		}
+	}
 	return m.getLoads().latest
 }
 

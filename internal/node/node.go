@@ -229,6 +229,7 @@ func (n *node) runRole(ctx context.Context) error {
 	defer cancel()
 	limits := chooseResources(n.newest.Load(), n.process)
 	n.signatures = signature.NewVerifier(limits.signatureCacheSize)
+	n.loadMeter.WatchSignal = make(chan struct{}, 1)
 	n.background.Go(func() { n.followLoad(ctx, limits) })
 	n.background.Go(func() { manageMemory(ctx, limits.heapGrowthPercent) })
 	if n.process.Role == registry.RoleReplica {

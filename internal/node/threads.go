@@ -64,11 +64,20 @@ func (n *node) followLoad(ctx context.Context, limits resources) {
 		} else {
 			setSessionNice(0)
 		}
-		if !timeutil.Sleep(ctx, interval) {
+		startedAt := time.Now()
+		if !timeutil.Sleep(ctx, loadInterval) {
 			return
 		}
+		if interval > loadInterval {
+			select {
+			case <-ctx.Done():
+				return
+			case <-n.loadMeter.WatchSignal: // At the start of a load, a leader would choose its successor by the idle time before.
+			case <-time.After(interval - loadInterval):
+			}
+		}
 		load, wasWatched := n.loadMeter.Measure()
-		scaler.updateCount(load, interval)
+		scaler.updateCount(load, time.Since(startedAt))
 		if interval = unwatchedLoadInterval; wasWatched || n.isLeader.Load() || load.OwnCores >= busyCores {
 			interval = loadInterval
 		}

@@ -97,3 +97,12 @@ A slow host inflates the leader's own CPU time, and the cost of a move is calcul
 
 A new leader has that history after about 4 s. A follower that needs more CPU time than the median one counts as a slower host; before, it made the leadership seem cheaper there.
 Hosts slowed down about every 25 s, so a ledger regains a move in 20 s instead of a minute. Placement now keeps two followers of such a hub alone: the shared machines had a tenth of a core less room.
+
+## Sooner, and to a better target
+
+In one run on 64 × 1 cores with the quick moves, p99 was 235 ms with 4 handovers, against 355 to 812 ms with 12 to 19 in three runs before. Two leaders were nearly the whole tail. Both had 24 to 42% of stolen time for 5 s, and were late in only some ticks.
+So lateness now starts at 40 ms, a tick that is on time counts half, and a late leader leaves for 15 points of stolen time. Followers measure their load from the first query on: their first reports were up to 5 s old, and showed the idle time before the load.
+
+In an earlier run two leaders chose the machine of a relayer, at 54%, within one second, and saturated it. The weight of a target is now the cube of its room. The model's moves and its peak on an idle machine still pass their limits.
+
+The handover itself is cheap. With one forced every 3 s on a network of three ledgers, batches around it were 4 to 28 ms later than usual, at finality delays of 450 ms and 3 s. So the successor does not inherit the subscriptions.
