@@ -37,6 +37,7 @@ type endpoint struct {
 	name, address string
 	// lifetime is the client's. No socket outlives it.
 	lifetime  context.Context
+	tlsConfig *tls.Config
 	transport *http.Transport
 	service   hopgatev1connect.LedgerServiceClient
 	// suspectUntil is the Unix time in nanoseconds until which other replicas are tried first.
@@ -80,7 +81,7 @@ func (s *socket) Close() error {
 	return s.Conn.Close()
 }
 
-func (e *endpoint) dialSocket(ctx context.Context, network, address string) (net.Conn, error) {
+func (e *endpoint) dialSocket(ctx context.Context, network, address string) (*socket, error) {
 	if e.lifetime.Err() != nil {
 		return nil, errClosed
 	}
@@ -148,11 +149,11 @@ func (c *Client) newTLSConfig(name string) *tls.Config {
 func (c *Client) newEndpoint(name, address string) *endpoint {
 	protocols := &http.Protocols{}
 	protocols.SetHTTP2(true)
-	replica := &endpoint{name: name, address: address, lifetime: c.lifetime}
+	protocols.SetUnencryptedHTTP2(true) // secureSocket does the encryption.
+	replica := &endpoint{name: name, address: address, lifetime: c.lifetime, tlsConfig: c.newTLSConfig(name)}
 	replica.transport = &http.Transport{
-		Protocols: protocols, TLSClientConfig: c.newTLSConfig(name), DisableCompression: true,
-		DialContext: replica.dialSocket, MaxConnsPerHost: maxConnections,
-		TLSHandshakeTimeout: connectionTimeout, IdleConnTimeout: time.Minute,
+		Protocols: protocols, DisableCompression: true,
+		DialTLSContext: replica.dialSecureSocket, MaxConnsPerHost: maxConnections, IdleConnTimeout: time.Minute,
 		HTTP2: &http.HTTP2Config{SendPingTimeout: connectionTimeout, PingTimeout: connectionTimeout, WriteByteTimeout: connectionTimeout},
 	}
 	replica.service = hopgatev1connect.NewLedgerServiceClient(replica, "https://"+address,

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"net/http/httptrace"
 	"sync/atomic"
@@ -62,7 +61,7 @@ func (f *failover) connect(ctx context.Context, replicas replicaSet, index int) 
 		watchdog: time.AfterFunc(f.getTimeout(), func() { cancel(errSilent) }),
 	}
 	opened.ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
-		opened.socket.Store(info.Conn.(*tls.Conn).NetConn().(*socket))
+		opened.socket.Store(info.Conn.(secureSocket).NetConn().(*socket))
 	}})
 	return opened
 }

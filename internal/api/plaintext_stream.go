@@ -3,18 +3,19 @@ package api
 import (
 	"context"
 	"crypto/tls"
-	"encoding/binary"
 	"errors"
 	"io"
 	"net"
 	"net/http"
 	"sync"
+
+	"github.com/fallowmere/hopgate/internal/transport/http2frame"
 )
 
 const (
-	http2Preface          = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
-	http2FrameHeaderSize  = 9
 	http2HeadersFrameType = 1
+	// maxHeldCredit is that of the server's http2frame.WindowUpdateWriter.
+	maxHeldCredit = receiveWindowSize / 4
 )
 
 // plaintextStream is a client's connection, above TLS. It counts each HTTP/2 stream against the client until the
@@ -28,7 +29,7 @@ type plaintextStream struct {
 	// getTLSState may be called once a Read has succeeded.
 	getTLSState func() *tls.ConnectionState
 	scanner     streamScanner
-	http2Writer windowUpdateWriter
+	http2Writer *http2frame.WindowUpdateWriter
 
 	mutex sync.Mutex
 	// unadmitted has a part of quota.unadmittedStreams for each stream that has not reached the handler.
@@ -41,7 +42,7 @@ type plaintextStreamKey struct{}
 func newPlaintextStream(socket *connection, config *tls.Config) *plaintextStream {
 	session := tls.Server(socket, config)
 	return &plaintextStream{
-		Conn: session, session: session, socket: socket, http2Writer: windowUpdateWriter{destination: session},
+		Conn: session, session: session, socket: socket, http2Writer: http2frame.NewWindowUpdateWriter(session, 0, maxHeldCredit),
 		getTLSState: sync.OnceValue(func() *tls.ConnectionState { return new(session.ConnectionState()) }),
 	}
 }
@@ -114,45 +115,18 @@ func addStreamState(next http.Handler) http.Handler {
 type streamScanner struct {
 	prefaceSize int
 	isHTTP1     bool
-	frames      frameScanner
+	frames      http2frame.Scanner
 }
 
 // countNewStreams returns how many HTTP/2 streams start in data, the connection's next bytes. Request trailers
 // count too: no procedure has them, and a malformed frame with a high stream ID could disguise new streams as such.
 func (s *streamScanner) countNewStreams(data []byte) int {
-	for ; len(data) > 0 && !s.isHTTP1 && s.prefaceSize < len(http2Preface); data = data[1:] {
-		s.isHTTP1 = data[0] != http2Preface[s.prefaceSize]
+	for ; len(data) > 0 && !s.isHTTP1 && s.prefaceSize < len(http2frame.Preface); data = data[1:] {
+		s.isHTTP1 = data[0] != http2frame.Preface[s.prefaceSize]
 		s.prefaceSize++
 	}
 	if s.isHTTP1 {
 		return 0
 	}
-	return s.frames.countFrames(data, http2HeadersFrameType)
-}
-
-// frameScanner follows the HTTP/2 frame headers in one direction of a connection.
-type frameScanner struct {
-	// header is the scanned part of a frame header, and payloadSize what remains of the frame before it.
-	header      []byte
-	payloadSize int
-}
-
-func (s *frameScanner) isBetweenFrames() bool { return len(s.header) == 0 && s.payloadSize == 0 }
-
-// countFrames returns how many headers with frameType end in data, the direction's next bytes.
-func (s *frameScanner) countFrames(data []byte, frameType byte) (count int) {
-	for len(data) > 0 {
-		size := min(s.payloadSize, len(data))
-		if s.payloadSize -= size; size == 0 {
-			s.header, size = append(s.header, data[0]), 1
-		}
-		if data = data[size:]; len(s.header) < http2FrameHeaderSize {
-			continue
-		}
-		if s.header[3] == frameType {
-			count++
-		}
-		s.payloadSize, s.header = int(binary.BigEndian.Uint32(s.header)>>8), s.header[:0]
-	}
-	return count
+	return s.frames.CountFrames(data, http2HeadersFrameType)
 }

@@ -1,11 +1,15 @@
-package api
+package http2frame
 
 import (
 	"bytes"
 	"encoding/binary"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 )
+
+const maxHeldCredit = 64 << 10
 
 type writeRecorder [][]byte
 
@@ -19,6 +23,10 @@ func encodeWindowUpdate(increment uint32) []byte {
 }
 
 func TestWindowUpdatesWaitOnlyForTheNextFrameOrTheCreditLimit(t *testing.T) {
+	synctest.Test(t, checkHeldUpdates)
+}
+
+func checkHeldUpdates(t *testing.T) {
 	small, half := encodeWindowUpdate(4096), encodeWindowUpdate(maxHeldCredit/2)
 	dataHeader := []byte{0, 0, windowUpdateSize, 0, 0, 0, 0, 0, 1}
 	dataFrame := slices.Concat(dataHeader, small)
@@ -33,7 +41,11 @@ func TestWindowUpdatesWaitOnlyForTheNextFrameOrTheCreditLimit(t *testing.T) {
 		{"a payload with the bytes of an update", [][]byte{dataHeader, small, small}, [][]byte{dataHeader, small}},
 	} {
 		var actual writeRecorder
-		writer := windowUpdateWriter{destination: &actual}
+		writer := NewWindowUpdateWriter(&actual, len(Preface), maxHeldCredit)
+		if _, err := writer.Write([]byte(Preface)); err != nil {
+			t.Fatal(err)
+		}
+		actual = nil
 		for _, data := range test.input {
 			if size, err := writer.Write(data); size != len(data) || err != nil {
 				t.Errorf("%s: Write returned %d and %v, expected %d", test.name, size, err, len(data))
@@ -43,4 +55,20 @@ func TestWindowUpdatesWaitOnlyForTheNextFrameOrTheCreditLimit(t *testing.T) {
 			t.Errorf("%s: the writes are %x, expected %x", test.name, actual, test.expected)
 		}
 	}
+}
+
+func TestWindowUpdatesOfSlowReaderAreWrittenEverySecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var actual writeRecorder
+		writer, update := NewWindowUpdateWriter(&actual, 0, maxHeldCredit), encodeWindowUpdate(4096)
+		for range 6 {
+			if _, err := writer.Write(update); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(maxWriteGap / 2)
+		}
+		if pair := slices.Concat(update, update); !slices.EqualFunc(actual, [][]byte{update, pair, pair}, bytes.Equal) {
+			t.Errorf("the writes are %x, expected the first update and two pairs", actual)
+		}
+	})
 }
