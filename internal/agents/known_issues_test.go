@@ -10,33 +10,8 @@ import (
 	"github.com/fallowmere/hopgate/internal/actor"
 	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/ir"
-	"github.com/fallowmere/hopgate/protocol/committee"
 	"github.com/fallowmere/hopgate/protocol/optimistic"
 )
-
-func TestKnownIssueRelayerOnASlowLinkRepeatsLargeBatches(t *testing.T) {
-	t.Parallel()
-	const bytesPerSecond, messageCount, payloadSize = 500_000, 20, 200_000
-	f := newFixture(t, committee.Name, 0)
-	idleAt, uploadedBytes := map[string]time.Duration{}, 0
-	f.World.Filter = func(from, to string, frame []byte) bool {
-		if slices.Contains(f.profile.GetRelayers(), from) {
-			uploadedBytes += len(frame)
-			idleAt[from+to] = max(idleAt[from+to], f.World.Elapsed()) + time.Duration(len(frame))*time.Second/bytesPerSecond
-			f.World.SetLinkDelay(from, to, idleAt[from+to]-f.World.Elapsed())
-		}
-		return true
-	}
-	f.payload = make([]byte, payloadSize)
-	for range messageCount {
-		f.sendWithTimeout(10 * ir.Minute)
-	}
-	f.World.RunFor(time.Second)
-	f.waitForExecution(5 * time.Minute)
-	// Each of the two relayers may upload a batch once.
-	ratio := float64(uploadedBytes) / float64(f.savedCount*payloadSize)
-	knownissue.Expect(t, ratio > 2.2, fmt.Sprintf("the relayers upload %.1f times the payloads", ratio))
-}
 
 func TestKnownIssueVoidedClaimsMakeTheSourceRefuseSends(t *testing.T) {
 	t.Parallel()

@@ -1,10 +1,13 @@
 package agents_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/ledger/clientwire"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/protocol/committee"
 )
 
 func TestStandbyTakesOverFromASlowPrimary(t *testing.T) {
@@ -48,5 +51,36 @@ func TestStandbyKeepsALinkAlthoughTheSlowPrimaryWinsRaces(t *testing.T) {
 		if count := f.savedCount - f.getOverview(destination).Totals.Executed; count > uint64(time.Second/sendInterval) {
 			t.Fatalf("%d messages wait, expected at most those of 1 s", count)
 		}
+	}
+}
+
+func TestRelayerOnASlowLinkUploadsLargeBatchesOnce(t *testing.T) {
+	t.Parallel()
+	const bytesPerSecond, messageCount, payloadSize = 500_000, 20, 200_000
+	f := newFixture(t, committee.Name, 0)
+	idleAt, uploadedBytes := map[string]time.Duration{}, 0
+	f.World.Filter = func(from, to string, frame []byte) bool {
+		if slices.Contains(f.profile.GetRelayers(), from) {
+			uploadedBytes += len(frame)
+			startAt := max(idleAt[from+to], f.World.Elapsed())
+			idleAt[from+to] = startAt + time.Duration(len(frame))*time.Second/bytesPerSecond
+			// The transport reports the parts of a large frame at this interval.
+			const partInterval = 100 * time.Millisecond
+			for partAt := startAt + partInterval; partAt < idleAt[from+to]; partAt += partInterval {
+				f.World.After(partAt-f.World.Elapsed(), func() { f.World.Post(to, func() { f.GetReplica(to).ReceivePartialFrame(from) }) })
+			}
+			f.World.SetLinkDelay(from, to, idleAt[from+to]-f.World.Elapsed())
+		}
+		return true
+	}
+	f.payload = make([]byte, payloadSize)
+	for range messageCount {
+		f.sendWithTimeout(10 * ir.Minute)
+	}
+	f.World.RunFor(time.Second)
+	f.waitForExecution(5 * time.Minute)
+	// Each of the two relayers may upload a batch once.
+	if ratio := float64(uploadedBytes) / float64(f.savedCount*payloadSize); ratio > 2.2 {
+		t.Errorf("the relayers upload %.1f times the payloads, expected at most 2.2", ratio)
 	}
 }

@@ -38,6 +38,7 @@ func (r *Replica) receiveRequest(from proxy.Route, frame []byte) error {
 			reply(nil, r.newNotLeaderError())
 		}
 	case request.Kind == clientwire.KindSubmit:
+		r.subscribers.RecordUpload(from.Name, len(frame))
 		r.proposer.offerTransaction(submission{
 			transaction: request.Payload, agent: from.Name, refuse: func(refusal *ir.Error) { reply(nil, refusal) },
 		})

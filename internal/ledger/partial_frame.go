@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"github.com/fallowmere/hopgate/internal/ledger/group"
+	"github.com/fallowmere/hopgate/internal/ledger/subscription"
 	"github.com/fallowmere/hopgate/internal/wire"
 )
 
@@ -15,7 +16,7 @@ func (r *Replica) ReceivePartialFrame(from string) {
 			r.election.RecordLeaderContact()
 			r.env.Send(from, wire.AppendUint(r.group.StartFrame(leader, group.FrameReceiving, 0), r.node.GetTerm()))
 		}
-		r.subscribers.RenewLease(from)
+		r.subscribers.RecordUpload(from, subscription.UploadPartSize)
 	})
 }
 

@@ -115,6 +115,9 @@ func DecodeReply(frame []byte) (Reply, error) {
 // Delay announces that the Reply with the same ID may take up to MaxReadExtension longer.
 type Delay struct{ ID uint64 }
 
+// UploadID is that of a Delay for all requests that wait behind the submissions that the leader is receiving.
+const UploadID = 0
+
 // Encode returns the frame.
 func (d Delay) Encode() []byte { return wire.AppendUint(startFrame(KindDelay, 0), d.ID) }
 

@@ -12,7 +12,7 @@ import (
 
 const (
 	requestTimeout = 3 * time.Second
-	// While a large frame of the leader arrives, a request waits up to maxTransferDelay longer. A repeat would
+	// While a large frame to or from the leader is under way, a request waits up to maxTransferDelay longer. A repeat would
 	// only queue a second reply behind the first.
 	maxTransferDelay = time.Minute
 	maxRequestCount  = 1 << 14
@@ -165,6 +165,8 @@ func (c *Client) handleFrame(replicaIndex int, proxy string, frame []byte) {
 		if delay, err := clientwire.DecodeDelay(frame); err == nil {
 			if pending := c.findRequest(delay.ID); pending != nil && pending.frame != nil {
 				pending.extension = clientwire.MaxReadExtension
+			} else if delay.ID == clientwire.UploadID && replicaIndex == c.target {
+				c.transferDeadline = c.env.Elapsed() + requestTimeout
 			}
 			return
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/actor"
+	"github.com/fallowmere/hopgate/internal/ledger/clientwire"
 	"github.com/fallowmere/hopgate/internal/ledger/group"
 	"github.com/fallowmere/hopgate/internal/ledger/proxy"
 	"github.com/fallowmere/hopgate/internal/stage"
@@ -17,6 +18,10 @@ const (
 	Lease              = 12 * time.Second
 	maxSubscriberCount = 4096
 	maxTopicCount      = 256
+	// An upload is confirmed after UploadPartSize bytes and uploadNoticeInterval without a reply. That interval exceeds the
+	// one of an agent's polls.
+	UploadPartSize       = 32 << 10
+	uploadNoticeInterval = 700 * time.Millisecond
 )
 
 // subscriber is an agent that is told when its leader steps down, and gets the publications on its topics.
@@ -26,6 +31,9 @@ type subscriber struct {
 	expiresAt, sentAt time.Duration
 	deferredFrames    [][]byte
 	needsKeepAlives   bool
+	// uploadedBytes have arrived since the last reply or notice of an upload, which was at answeredAt.
+	uploadedBytes int
+	answeredAt    time.Duration
 }
 
 // Hub has the subscribers of a leader.
@@ -115,15 +123,24 @@ func (h *Hub) HasTopicSubscriber() bool {
 // SendReply sends the reply to a request. The deferred publications share its socket write, and it reveals no gap in them.
 func (h *Hub) SendReply(route proxy.Route, reply []byte) {
 	if index := h.findSubscriber(route.Name); index >= 0 {
-		h.sendDeferredFrames(h.subscribers[index])
+		receiver := h.subscribers[index]
+		h.sendDeferredFrames(receiver)
+		receiver.uploadedBytes, receiver.answeredAt = 0, h.env.Elapsed()
 	}
 	h.router.SendToAgent(route, reply)
 }
 
-// RenewLease extends the subscription of the agent with name, whose renewals wait behind a large frame.
-func (h *Hub) RenewLease(name string) {
-	if index := h.findSubscriber(name); index >= 0 {
-		h.subscribers[index].expiresAt = h.env.Elapsed() + Lease
+// RecordUpload notes size bytes from the agent with name. On a slow link its renewals and queries wait behind them, so
+// it would lose its subscription, take the leader for dead, and submit everything again.
+func (h *Hub) RecordUpload(name string, size int) {
+	index := h.findSubscriber(name)
+	if index < 0 {
+		return
+	}
+	uploader, now := h.subscribers[index], h.env.Elapsed()
+	uploader.expiresAt = now + Lease
+	if uploader.uploadedBytes += size; uploader.uploadedBytes >= UploadPartSize && now-uploader.answeredAt >= uploadNoticeInterval {
+		h.SendReply(uploader.Route, clientwire.Delay{ID: clientwire.UploadID}.Encode())
 	}
 }
 
