@@ -1,6 +1,7 @@
 package relayer
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -8,25 +9,14 @@ import (
 	"github.com/fallowmere/hopgate/internal/wire"
 )
 
-// A link's relayers follow one rule: a passive one starts to deliver when the receiver lacks a batch that is late, and an
-// active one stops when the other keeps delivering first. Both facts come from the ledgers, so neither relayer trusts the
-// other. journal/decisions/relayer-races.md has the measurements.
+// This file applies the rule of agent.Race to the relayers of a link.
 const (
-	// lateThreshold is how long after a relayer has seen a batch in the outbox that batch is late.
-	lateThreshold = 100 * time.Millisecond
 	// claimAllowance is added to a challenge window, which starts only when the receiver has the batch's claim.
 	claimAllowance = 100 * time.Millisecond
 	// A link that admits none of its late batches for the stall timeout is taken over whatever the tolerance.
 	minStallTimeout, maxStallTimeout = 900 * time.Millisecond, 8 * time.Second
-
-	// Each yield adds minYieldCost and its lost races, up to maxYieldCost, to the tolerance. That falls by 1 per
-	// batchesPerRepeat batches of the link, which bounds the share of batches that futile takeovers submit twice.
-	batchesPerRepeat, minYieldCost, maxYieldCost = 16, 3, 12
-	// The tolerance is at least minTolerance, and at most maxExtraTolerance above twice the number of late batches.
-	minTolerance, maxExtraTolerance = -12, 24
-
-	// A relayer yields when its score is negative. A race changes the score by 1 or by raceWeight.
-	returnScore, maxScore, raceWeight = 8, 32, 2
+	// returnScore is the score with which a primary starts to race again.
+	returnScore = 8
 	// standbyHandicap delays a standby's batches for handicapPeriod after a race, so that an equally fast primary wins.
 	standbyHandicap, handicapPeriod = 40 * time.Millisecond, time.Second
 	// noticeInterval is the least time between a primary's notices of a race for one link.
@@ -48,8 +38,7 @@ const (
 // failover decides whether the relayer delivers on a link. Its times are monotonic.
 type failover struct {
 	history outboxHistory
-	// lateCount is the number of late batches at the last poll. A takeover needs more than tolerance.
-	lateCount, tolerance float64
+	race    agent.Race
 	// isLatenessExpected makes the next poll tolerate the late batches that it finds.
 	isLatenessExpected       bool
 	advancedAt, stallTimeout time.Duration
@@ -61,7 +50,6 @@ type failover struct {
 	isTentative bool
 	// isScoring is set once a poll has given an active relayer the receiver's position.
 	isScoring bool
-	score     int
 	// duplicateCount is the number of lost races since the last poll.
 	duplicateCount int
 
@@ -77,8 +65,8 @@ func (l *link) getDeliveryDelay() time.Duration {
 }
 
 // countLateBatches returns the number of batches that the receiver lacks and that were deliverable at deliverableAt.
-func (l *link) countLateBatches(deliverableAt time.Duration) float64 {
-	return float64(max(l.history.getOutboxEnd(deliverableAt-l.getDeliveryDelay()), l.base) - l.base)
+func (l *link) countLateBatches(deliverableAt time.Duration) int {
+	return int(min(max(l.history.getOutboxEnd(deliverableAt-l.getDeliveryDelay()), l.base)-l.base, math.MaxInt32))
 }
 
 // countRaces counts who has delivered the batches from base to head, which the receiver has admitted.
@@ -95,7 +83,7 @@ func (l *link) countRaces(head uint64, polled poll) (winCount, lossCount int, is
 	lossCount = max(lossCount, l.duplicateCount)
 	// The receiver may also have skipped sequences that are not in the outbox.
 	if unsentFirst, end := max(l.base, l.first, l.highestSent+1), min(head, l.next); unsentFirst < end {
-		lossCount, isLastLost = lossCount+int(min(end-unsentFirst, 2*maxScore)), true
+		lossCount, isLastLost = lossCount+int(min(end-unsentFirst, 2*agent.MaxRaceScore)), true
 	}
 	return winCount, lossCount, isLastLost || winCount == 0 && lossCount > 0
 }
@@ -116,42 +104,35 @@ func (l *link) scoreRaces(head uint64, polled poll) (shouldYield bool) {
 	switch remaining := l.entries[min(head-l.base, uint64(len(l.entries))):]; {
 	case l.backoff > 0:
 		return l.rank > 0 && lossCount > 0
-	case l.rank > 0 && len(remaining) > 0 && remaining[0].isReady && l.host.Env.Elapsed()-remaining[0].readyAt > lateThreshold:
-		l.score += winCount - raceWeight*lossCount
+	case l.rank > 0 && len(remaining) > 0 && remaining[0].isReady && l.host.Env.Elapsed()-remaining[0].readyAt > agent.LateThreshold:
+		return l.race.AddScore(winCount-agent.RaceWeight*lossCount, isLastLost)
 	default:
-		l.score += raceWeight*winCount - lossCount
+		return l.race.AddScore(agent.RaceWeight*winCount-lossCount, isLastLost)
 	}
-	if l.score < 0 && isLastLost {
-		return true
-	}
-	l.score = min(max(l.score, 0), maxScore)
-	return false
 }
 
 // updateLateness follows the answer to polled, by which the receiver has admitted advancedCount further batches.
 func (l *link) updateLateness(advancedCount uint64, polled poll) {
-	// A ledger that answers slowly also publishes or admits slowly, which is no fault of the other relayer.
-	ledgerDelay := l.sender.listingDurations.getSum() + l.receiver.pollDurations.getSum()
-	l.lateCount = l.countLateBatches(polled.sentAt - l.host.ScaleTakeoverDelay(lateThreshold) - ledgerDelay)
+	threshold := agent.LateThreshold + l.sender.listingDurations.GetSum() + l.receiver.pollDurations.GetSum()
+	l.race.RecordPoll(l.countLateBatches(polled.sentAt-threshold), int(min(advancedCount, math.MaxInt32)))
 	if l.isLatenessExpected {
-		l.tolerance = max(l.tolerance, 2*l.countLateBatches(polled.sentAt))
+		l.race.Tolerate(l.countLateBatches(polled.sentAt))
 	}
 	if advancedCount > 0 || l.isLatenessExpected {
 		l.advancedAt = l.host.Env.Elapsed()
 	}
-	if l.isLatenessExpected = false; l.lateCount == 0 {
+	if l.isLatenessExpected = false; l.race.LateCount == 0 {
 		l.stallTimeout = minStallTimeout
 	}
-	l.tolerance = min(max(l.tolerance-float64(advancedCount)/batchesPerRepeat, minTolerance), 2*l.lateCount+maxExtraTolerance)
 }
 
 // takeOverIfLate activates a passive relayer whose poll has found too many late batches.
 func (l *link) takeOverIfLate(polled poll) {
 	stalledSince := polled.sentAt - l.host.ScaleTakeoverDelay(max(l.stallTimeout, minStallTimeout))
 	switch {
-	case l.isActive || !l.isServed() || l.lateCount == 0:
+	case l.isActive || !l.isServed() || l.race.LateCount == 0:
 		return
-	case l.lateCount > l.tolerance:
+	case l.race.IsTooLate(l.host):
 		l.takeOver(causeLate)
 	case l.advancedAt <= stalledSince && l.countLateBatches(stalledSince) > 0:
 		l.takeOver(causeStalled)
@@ -176,7 +157,7 @@ func (l *link) setRank(rank int) {
 	case !l.isServed() || rank > 0 && (l.first >= l.next || l.profile.GetRelayers()[0] == l.host.Env.Name()):
 		l.setActive(false)
 	case rank > 0: // A delegation also ends when the primary stalls, so the standby stays until it loses.
-		l.score = min(l.score, returnScore)
+		l.race.Score = min(l.race.Score, returnScore)
 	case !l.isActive || l.isTentative:
 		l.takeOver(causeRank)
 	}
@@ -185,10 +166,10 @@ func (l *link) setRank(rank int) {
 
 func (l *link) takeOver(cause takeoverCause) {
 	l.host.Env.Logger().Info("taking over a link", "link", l.host.Registry().FormatLink(l.id), "cause", cause,
-		"sequence", l.base, "late_batches", l.lateCount)
-	l.cause, l.score, l.activatedAt = cause, returnScore, l.host.Env.Elapsed()
+		"sequence", l.base, "late_batches", l.race.LateCount)
+	l.cause, l.race.Score, l.activatedAt = cause, returnScore, l.host.Env.Elapsed()
 	if l.isTentative = cause == causeLate || cause == causeStalled; l.isTentative {
-		l.score = 0
+		l.race.Score = 0
 	}
 	l.window = min(l.window, lossWindow)
 	l.setActive(true)
@@ -197,13 +178,9 @@ func (l *link) takeOver(cause takeoverCause) {
 func (l *link) yield() {
 	now := l.host.Env.Elapsed()
 	l.host.Env.Logger().Info("yielding a link to the faster relayer", "link", l.host.Registry().FormatLink(l.id),
-		"active_ms", (now - l.activatedAt).Milliseconds(), "late_batches", l.lateCount)
-	l.tolerance += float64(min(minYieldCost+max(-l.score, 0), maxYieldCost))
-	if l.lateCount > 0 { // Neither relayer is on time, so the next takeover waits until the link is much later.
-		l.tolerance = max(l.tolerance, 2*l.lateCount)
-		if l.cause == causeStalled {
-			l.stallTimeout = min(2*max(l.stallTimeout, minStallTimeout), maxStallTimeout)
-		}
+		"active_ms", (now - l.activatedAt).Milliseconds(), "late_batches", l.race.LateCount)
+	if l.race.RecordYield(); l.cause == causeStalled && l.race.LateCount > 0 {
+		l.stallTimeout = min(2*max(l.stallTimeout, minStallTimeout), maxStallTimeout)
 	}
 	if now-l.activatedAt >= maxReturnDelay {
 		l.returnDelay = 0
@@ -218,7 +195,7 @@ func (l *link) yield() {
 func (l *link) handleLostRace() {
 	now := l.host.Env.Elapsed()
 	l.handicapUntil = now + handicapPeriod
-	if l.duplicateCount++; l.duplicateCount > l.score {
+	if l.duplicateCount++; l.duplicateCount > l.race.Score {
 		l.requestPoll()
 	}
 	if l.rank == 0 && now >= l.nextNoticeAt {

@@ -45,10 +45,3 @@ func (h *outboxHistory) getOutboxEnd(at time.Duration) uint64 {
 	before, after := samples[index-1], samples[index]
 	return before.end + uint64(float64(after.end-before.end)*float64(at-before.listedAt)/float64(after.listedAt-before.listedAt))
 }
-
-// recentDurations has the round-trip times of the last two requests of one kind.
-type recentDurations [2]time.Duration
-
-func (d *recentDurations) addSample(duration time.Duration) { d[0], d[1] = d[1], duration }
-
-func (d *recentDurations) getSum() time.Duration { return d[0] + d[1] }

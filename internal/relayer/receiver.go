@@ -13,7 +13,7 @@ import (
 const moveInterval = 5 * time.Second
 
 // pollOffset is the time from the listing of the outboxes to the poll that finds out whether their batches are late.
-const pollOffset = lateThreshold + 40*time.Millisecond
+const pollOffset = agent.LateThreshold + 40*time.Millisecond
 
 // receiver polls one ledger's progress on all links into it, with one request at a time.
 type receiver struct {
@@ -31,7 +31,7 @@ type receiver struct {
 	submittedAt       time.Duration
 	// moveDueAt is the monotonic time of the next submission of the moves of the sequencer.
 	moveDueAt     time.Duration
-	pollDurations recentDurations
+	pollDurations agent.RecentDurations
 }
 
 // poll is what a link had done when its progress was requested. The leader handles requests in
@@ -150,7 +150,7 @@ func (r *receiver) pollLinks() {
 	}
 	r.isPolling = true
 	r.ledger.GetInbound(ids, func(inbound []linkquery.Inbound, err *ir.Error) {
-		r.pollDurations.addSample(r.host.Env.Elapsed() - sentAt)
+		r.pollDurations.AddSample(r.host.Env.Elapsed() - sentAt)
 		for index, progress := range inbound {
 			polls[index].link.handleProgress(progress, polls[index])
 		}

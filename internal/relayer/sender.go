@@ -33,7 +33,7 @@ type sender struct {
 	unsubscribe [registry.MaxRelayerShards]func()
 	// hasListing is set once the outboxes were listed: an unknown link's outbox was empty then.
 	hasListing, isListing bool
-	listingDurations      recentDurations
+	listingDurations      agent.RecentDurations
 	tickCount             int
 
 	// submittedRevision is the last revision that was submitted, and revisionDueAt the time of the
@@ -149,7 +149,7 @@ func (s *sender) getLink(id ir.LinkID) (served *link, isNew bool) {
 		source:   r.sources[profile.Link.Protocol],
 		rank:     s.getRank(profile.GetRelayerShard()),
 		window:   maxWindow,
-		failover: failover{tolerance: minTolerance, score: maxScore, activatedAt: r.host.Env.Elapsed()},
+		failover: failover{race: agent.NewRace(agent.MaxRaceScore), activatedAt: r.host.Env.Elapsed()},
 	}
 	served.isActive = served.rank == 0 && served.isServed()
 	r.links[id], s.links, served.receiver.links = served, append(s.links, served), append(served.receiver.links, served)
@@ -201,7 +201,7 @@ func (s *sender) listOutboxes() {
 	sentAt := s.relayer.host.Env.Elapsed()
 	s.ledger.ListOutboxes(func(outboxes []linkquery.Outbox, err *ir.Error) {
 		s.isListing = false
-		s.listingDurations.addSample(s.relayer.host.Env.Elapsed() - sentAt)
+		s.listingDurations.AddSample(s.relayer.host.Env.Elapsed() - sentAt)
 		if err != nil && err.Code == ir.CodeRolledBack {
 			// A stopped ledger answers only for its revisions, one of which may end the stop.
 			s.ledger.FetchRevision()

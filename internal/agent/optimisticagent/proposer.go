@@ -48,6 +48,7 @@ func (p *proposer) addLink(assignment agent.Assignment) {
 		proposer:    p,
 		memberIndex: assignment.MemberIndex,
 		isActive:    assignment.MemberIndex == 0,
+		race:        agent.NewRace(0),
 	}
 	if members := assignment.Profile.KeySets[optimistic.RoleProposer].Members; len(members) > 1 && link.memberIndex <= 1 {
 		// The next audit notices an exchange, and the previous proposer claims until it sees a claim of the other.

@@ -11,10 +11,11 @@ import (
 )
 
 const (
-	// takeoverDelay is how long a checkpoint stays unclaimed per preceding proposer before a standby claims it.
+	// takeoverDelay is how long a checkpoint stays unclaimed per preceding proposer before a standby claims it, whatever
+	// its agent.Race tolerates.
 	// The standby learns of the checkpoint up to 400 ms late.
 	takeoverDelay = 600 * time.Millisecond
-	// standbyDelay lets a primary that is back claim first, which makes an active standby yield.
+	// standbyDelay lets an equally fast primary claim first, which makes an active standby yield.
 	standbyDelay = 30 * time.Millisecond
 	// headProbeTickCount is the number of ticks between checks that the receiver's next batch is claimed.
 	headProbeTickCount = 10
@@ -51,7 +52,9 @@ type proposerLink struct {
 	// delegation is nil unless the proposer is one of the first two of several.
 	delegation *agent.Delegation
 	// proposers is the receiver's last answer, or nil.
-	proposers []optimistic.Proposer
+	proposers      []optimistic.Proposer
+	race           agent.Race
+	auditDurations agent.RecentDurations
 
 	// The outbox is [first, next); next is 0 until it is known.
 	first, next uint64
@@ -215,7 +218,7 @@ func (l *proposerLink) handleTick() {
 	if isWaiting && l.tickCount%backfillTickCount == 0 {
 		l.backfillPage()
 	}
-	if isWaiting && l.tickCount%idleAuditTickCount == 0 || l.isActive && len(l.candidates) > 0 || l.isOverdue(1) {
+	if isWaiting && l.tickCount%idleAuditTickCount == 0 || l.isActive && len(l.candidates) > 0 || l.isAuditDue() {
 		l.auditClaims()
 	}
 	l.scanOutbox()
@@ -227,6 +230,7 @@ func (l *proposerLink) auditClaims() {
 		return
 	}
 	l.isAuditing = true
+	sentAt := l.host.Env.Elapsed()
 	checkpoints := make([]ir.Checkpoint, min(len(l.candidates), optimistic.MaxCheckpoints))
 	// A candidate that is due now may be submitted after the query, which then says nothing about it.
 	wasDue := make([]bool, len(checkpoints))
@@ -236,11 +240,13 @@ func (l *proposerLink) auditClaims() {
 	}
 	l.queryStatuses(checkpoints, func(response optimistic.StatusResponse, err *ir.Error) {
 		l.isAuditing = false
+		l.auditDurations.AddSample(l.host.Env.Elapsed() - sentAt)
 		if err != nil {
 			return
 		}
 		needsFullScan := l.proposers != nil && !slices.Equal(l.proposers, response.Proposers)
 		l.proposers = response.Proposers
+		l.updateRole(response.Claims, sentAt)
 		for index, status := range response.Claims {
 			audited := l.candidates[index]
 			if status.State == optimistic.StateMissing {
@@ -249,13 +255,12 @@ func (l *proposerLink) auditClaims() {
 				audited.isDue = audited.isDue || !wasDue[index]
 				continue
 			}
-			if status.State.IsValid() && l.isPrecededBy(status.Proposer) {
-				l.setActive(false)
-			}
 			l.candidates[index] = nil
 		}
 		l.candidates = slices.DeleteFunc(l.candidates, func(kept *candidate) bool { return kept == nil || l.isStopped() })
-		l.updateRole()
+		if l.isActive && len(l.candidates) > 0 {
+			l.proposer.scheduleFlush()
+		}
 		if needsFullScan {
 			l.extendScan(1, l.next, false)
 		}
@@ -277,10 +282,9 @@ func (l *proposerLink) getRank() (rank int) {
 	return rank
 }
 
-// isOverdue reports whether the oldest candidate has waited for the takeover of the standby with rank.
-func (l *proposerLink) isOverdue(rank int) bool {
-	return len(l.candidates) > 0 &&
-		l.host.Env.Elapsed()-l.candidates[0].addedAt >= l.host.ScaleTakeoverDelay(time.Duration(rank)*takeoverDelay)
+// isAuditDue reports whether the oldest candidate would be late if it had no claim.
+func (l *proposerLink) isAuditDue() bool {
+	return len(l.candidates) > 0 && l.host.Env.Elapsed()-l.candidates[0].addedAt >= agent.LateThreshold
 }
 
 func (l *proposerLink) setActive(isActive bool) {
@@ -290,14 +294,51 @@ func (l *proposerLink) setActive(isActive bool) {
 	}
 }
 
-func (l *proposerLink) updateRole() {
-	rank, hasCandidate := l.getRank(), len(l.candidates) > 0
-	if !l.isActive && (rank == 0 || l.isOverdue(rank)) {
-		l.setActive(true)
-		l.host.Env.Logger().Info("taking over the claims of a link", "link", l.host.Registry().FormatLink(l.id))
+// updateRole applies agent.Race to the statuses of the first candidates, which were requested at the monotonic time sentAt.
+// A primary never yields, because its claims are small.
+func (l *proposerLink) updateRole(statuses []optimistic.Status, sentAt time.Duration) {
+	rank := l.getRank()
+	var lateCount, claimedCount, scoreChange int
+	var isLastLost, isStalled bool
+	for index, status := range statuses {
+		switch age := sentAt - l.candidates[index].addedAt; {
+		case status.State == optimistic.StateMissing:
+			if age >= agent.LateThreshold+l.auditDurations.GetSum() {
+				lateCount++
+				isStalled = isStalled || age >= l.host.ScaleTakeoverDelay(time.Duration(rank)*takeoverDelay)
+			}
+			continue
+		case !status.State.IsValid():
+		case l.isPrecededBy(status.Proposer):
+			scoreChange, isLastLost = scoreChange-1, true
+		case status.Proposer == l.memberIndex:
+			scoreChange, isLastLost = scoreChange+agent.RaceWeight, false
+		}
+		claimedCount++
 	}
-	if l.isActive && hasCandidate {
-		l.proposer.scheduleFlush()
+	l.race.RecordPoll(lateCount, claimedCount)
+	switch {
+	case rank == 0:
+		l.race.Score = 0
+		l.takeOver("rank")
+	case l.isActive:
+		if l.race.AddScore(scoreChange, isLastLost) {
+			l.host.Env.Logger().Info("yielding the claims of a link", "link", l.host.Registry().FormatLink(l.id))
+			l.race.RecordYield()
+			l.setActive(false)
+		}
+	case rank == 1 && l.race.IsTooLate(l.host):
+		l.takeOver("late")
+	case isStalled:
+		l.takeOver("stalled")
+	}
+}
+
+func (l *proposerLink) takeOver(cause string) {
+	if !l.isActive {
+		l.host.Env.Logger().Info("taking over the claims of a link", "link", l.host.Registry().FormatLink(l.id), "cause", cause,
+			"late_claims", l.race.LateCount)
+		l.setActive(true)
 	}
 }
 
