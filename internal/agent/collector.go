@@ -15,9 +15,6 @@ import (
 )
 
 const (
-	// hedgeDelay is how long the preferred signers have before the others are asked too.
-	// Asking all of them at once would cost more signatures than the threshold needs.
-	hedgeDelay        = 50 * time.Millisecond
 	collectionTimeout = time.Second
 	// verificationPeriod is how long replies are verified after a receiver found an invalid signature.
 	verificationPeriod = time.Minute
@@ -54,6 +51,8 @@ type collection struct {
 	frame []byte
 	// asked and answered are bitmaps of members.
 	asked, answered uint32
+	// startedAt is a monotonic time.
+	startedAt time.Duration
 	// middleReplyAt is the monotonic time at which half of a quorum had answered, or 0.
 	middleReplyAt time.Duration
 	// quorums has one element per epoch, because members may learn of a rotation at different times.
@@ -96,11 +95,11 @@ func (c *collector) start(started *collection) {
 		checkpoint:  started.Checkpoint,
 		certificate: started.Certificate,
 	}.encode()
-	c.collections[started.id] = started
+	c.collections[started.id], started.startedAt = started, env.Elapsed()
 	threshold := keySet.GetEpoch(keySet.Active).Threshold
 	started.group.replaceStraggler(threshold, env.Elapsed())
 	c.requestSignatures(started, threshold)
-	started.timer = env.After(hedgeDelay, func() {
+	started.timer = env.After(started.group.hedgeDelay.Get(), func() {
 		started.demoteUnanswered()
 		c.requestSignatures(started, len(keySet.Members))
 		started.timer = env.After(collectionTimeout, func() { c.fail(started) })
@@ -141,7 +140,7 @@ func (c *collector) recordLateReply(peer string) {
 	for _, group := range c.groups {
 		if index := slices.Index(group.members, peer); index >= 0 {
 			group.states[index].isUnusable = false
-			group.recordLag(index, hedgeDelay)
+			group.recordLag(index, maxLag)
 		}
 	}
 }
@@ -168,6 +167,7 @@ func (c *collector) handleReply(from string, reader *wire.Reader) {
 		pending.recordReply(index, epoch.Threshold, c.host.Env.Elapsed())
 		if quorum := pending.add(index, reply.signer); len(quorum.Signatures) == epoch.Threshold {
 			pending.demoteUnanswered() // a member that was only late must not stay behind one that is down
+			pending.group.hedgeDelay.AddSample(c.host.Env.Elapsed() - pending.startedAt)
 			c.finishCollection(pending, quorum, nil)
 			return
 		}

@@ -29,6 +29,8 @@ const (
 	// FrameLoadQuery asks a standby for a FrameLoadReport.
 	FrameLoadQuery
 	FrameLoadReport
+	// FrameConnect only opens a connection.
+	FrameConnect
 )
 
 // frameVersion is the second byte of every frame.

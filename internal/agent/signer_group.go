@@ -3,6 +3,8 @@ package agent
 import (
 	"slices"
 	"time"
+
+	"github.com/fallowmere/hopgate/internal/timeutil"
 )
 
 // A signer on a busy machine is often the last of a quorum, but seldom late enough for the hedge. So a group keeps each
@@ -14,6 +16,8 @@ const (
 	lagTolerance = 3 * time.Millisecond
 	// A spare's mean lag is halved after each lagHalfLife, so that it is tried again if the others become slow.
 	lagHalfLife = 30 * time.Second
+	// maxLag bounds one reply's lag.
+	maxLag = 50 * time.Millisecond
 )
 
 type signerState struct {
@@ -30,6 +34,8 @@ type signerGroup struct {
 	// decayAt is the monotonic time at which the spares' lags are halved next.
 	decayAt  time.Duration
 	gatherer gatherer
+	// Asking all members at once would cost more signatures than the threshold needs.
+	hedgeDelay timeutil.HedgeDelay
 }
 
 func newSignerGroup(members []string) *signerGroup {
@@ -50,7 +56,7 @@ func (g *signerGroup) demote(memberIndex int) {
 // recordLag adds how long after the middle reply of a collection that of the member with memberIndex came.
 func (g *signerGroup) recordLag(memberIndex int, lag time.Duration) {
 	state := &g.states[memberIndex]
-	state.meanLag += (min(lag, hedgeDelay) - state.meanLag) / lagSampleCount
+	state.meanLag += (min(lag, maxLag) - state.meanLag) / lagSampleCount
 }
 
 // replaceStraggler exchanges the slowest of the first preferredCount members for the best spare, if that is much better.

@@ -5,9 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/agent"
 	"github.com/fallowmere/hopgate/internal/ledger/clientwire"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol/committee"
+	"github.com/fallowmere/hopgate/protocol/optimistic"
 )
 
 // relayMeasurement is what a link did while measureRelay sent.
@@ -159,5 +161,66 @@ func TestPrimaryDoesNotYieldToItsOwnLaterSubmissions(t *testing.T) {
 	f.measureRelay(3 * time.Second)
 	if measured := f.measureRelay(15 * time.Second); measured.p99 > 100*time.Millisecond {
 		t.Errorf("p99 is %s, expected at most 100 ms", measured.p99)
+	}
+}
+
+func TestStandbyClaimsOnTimeWhileThePrimaryProposerStalls(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, optimistic.Name, ir.Second)
+	f.measureRelay(2 * time.Second)
+	f.stallRepeatedly(f.profile.KeySets[optimistic.RoleProposer].Members[0], 30*time.Millisecond, 700*time.Millisecond)
+	f.measureRelay(4 * time.Second)
+	if measured := f.measureRelay(10 * time.Second); measured.p99 > 150*time.Millisecond {
+		t.Errorf("p99 is %s, expected at most 150 ms", measured.p99)
+	}
+}
+
+func TestProposerRepeatsItsClaimsToANewLeaderAtOnce(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, optimistic.Name, 10*ir.Second)
+	proposers := f.profile.KeySets[optimistic.RoleProposer].Members
+	f.World.Crash(proposers[1])
+	f.send(time.Second)
+	f.World.Filter = func(from, _ string, frame []byte) bool {
+		return from != proposers[0] || clientwire.Kind(frame[0]) != clientwire.KindQuery
+	}
+	f.World.Partition(proposers[:1], []string{f.GetLeader(destination)})
+	f.send(sendInterval)
+	f.World.Crash(f.GetLeader(destination))
+	f.waitUntil(2*time.Second, "the last checkpoint is claimed without a query", func() bool {
+		return f.GetGateway(destination) != nil && !slices.ContainsFunc(f.queryStatuses(f.listOutboxCheckpoints()),
+			func(status optimistic.Status) bool { return status.State == optimistic.StateMissing })
+	})
+}
+
+func TestStalledAttestorDelaysABatchByFewTypicalCollections(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, committee.Name, 0)
+	f.send(2 * time.Second)
+	attestors := f.profile.KeySets[committee.RoleAttestor].Members
+	f.World.Pause(attestors[0])
+	requestTimes := map[string]time.Duration{}
+	f.World.Filter = func(_, to string, frame []byte) bool {
+		if agent.FrameKind(frame[0]) == agent.FrameSignRequest {
+			requestTimes[to] = f.World.Elapsed()
+		}
+		return true
+	}
+	f.send(sendInterval)
+	if delay := requestTimes[attestors[len(attestors)-1]] - requestTimes[attestors[0]]; delay <= 0 || delay > 25*time.Millisecond {
+		t.Errorf("a spare attestor was asked after %s, expected at most 25 ms", delay)
+	}
+}
+
+func TestRelayersConnectToAllSignersBeforeTheFirstBatch(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, committee.Name, 0)
+	f.World.RunFor(5 * time.Second)
+	for _, relayer := range f.profile.GetRelayers() {
+		for _, attestor := range f.profile.KeySets[committee.RoleAttestor].Members {
+			if !f.World.IsConnected(relayer, attestor) {
+				t.Errorf("%s is not connected to %s", relayer, attestor)
+			}
+		}
 	}
 }

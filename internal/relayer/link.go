@@ -92,7 +92,7 @@ func (l *link) setOutbox(first, next uint64) {
 
 func (l *link) addPublished(batch linkquery.Batch) {
 	l.next = max(l.next, batch.Sequence+1)
-	if l.isActive && batch.Delivery != nil && batch.Sequence == l.getQueueEnd() && l.hasRoom() {
+	if l.isActive && batch.Delivery != nil && batch.Sequence == l.getQueueEnd() && l.hasRoomWithin(maxLinkPublishedBytes) {
 		l.enqueue(batch.Delivery)
 	}
 	l.advance()

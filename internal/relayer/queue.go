@@ -12,10 +12,12 @@ const (
 	// rest of a backlog, such as the batches within a challenge window, stays on the sender's disk.
 	readCount     = 64
 	readThreshold = 32
-	// A queue takes no further batch above these limits, unless it is empty.
-	maxEntryCount      = maxWindow + readCount
-	maxLinkQueuedBytes = 4 << 20
-	maxQueuedBytes     = 256 << 20
+	// A queue takes no further batch above these limits, unless it is empty. A published batch has its own limit,
+	// because it has been downloaded already.
+	maxEntryCount         = maxWindow + readCount
+	maxLinkQueuedBytes    = 4 << 20
+	maxLinkPublishedBytes = 8 << 20
+	maxQueuedBytes        = 256 << 20
 
 	evidenceRetryDelay = 250 * time.Millisecond
 	warningInterval    = 30 * time.Second
@@ -44,9 +46,11 @@ type queue struct {
 
 func (q *queue) getQueueEnd() uint64 { return q.base + uint64(len(q.entries)) }
 
-func (l *link) hasRoom() bool {
+func (l *link) hasRoom() bool { return l.hasRoomWithin(maxLinkQueuedBytes) }
+
+func (l *link) hasRoomWithin(maxBytes int) bool {
 	return len(l.entries) == 0 ||
-		len(l.entries) < maxEntryCount && l.queuedBytes < maxLinkQueuedBytes && l.sender.relayer.queuedBytes < maxQueuedBytes
+		len(l.entries) < maxEntryCount && l.queuedBytes < maxBytes && l.sender.relayer.queuedBytes < maxQueuedBytes
 }
 
 func (l *link) addQueuedBytes(size int) {

@@ -15,6 +15,10 @@ import (
 // tickInterval is the time between polls of the outboxes, and of the receivers of batches in flight.
 const tickInterval = 500 * time.Millisecond
 
+// A relayer connects to its links' signers connectDelay after its start, and again before an idle connection is closed. On a
+// small machine, the handshakes would otherwise add 100 ms to the first batches of a load or a takeover.
+const connectDelay, connectInterval = 5 * time.Second, 2 * time.Minute
+
 type relayer struct {
 	host *agent.Host
 	// sources maps protocol names to their sources of evidence.
@@ -33,6 +37,25 @@ func Install(host *agent.Host, sources map[string]agent.Source) {
 	host.WatchRegistry(installed.applyRegistry)
 	host.ListLinkFailures = installed.listFailures
 	host.Handle(agent.FrameYield, installed.handleYield)
+	host.Env.After(connectDelay, installed.connectToSigners)
+}
+
+func (r *relayer) connectToSigners() {
+	r.host.Env.After(connectInterval, r.connectToSigners)
+	var names []string
+	for _, served := range r.senders {
+		for _, profile := range r.host.Registry().GetOutbound(served.ledger.ID) {
+			if served.rank >= 0 && served.getRank(profile.GetRelayerShard()) >= 0 && !profile.Link.Removed {
+				for _, keySet := range profile.KeySets {
+					names = append(names, keySet.Members...)
+				}
+			}
+		}
+	}
+	slices.Sort(names)
+	for _, name := range slices.Compact(names) {
+		r.host.Env.Send(name, agent.StartFrame(agent.FrameConnect))
+	}
 }
 
 func (r *relayer) applyRegistry() {

@@ -61,7 +61,7 @@ func (p *proposer) addLink(assignment agent.Assignment) {
 	}
 	p.links, p.linksByID[link.id] = append(p.links, link), link
 	p.updateSubscription(link.sender)
-	link.receiver.WatchLeader(link.rescanTail)
+	link.receiver.WatchLeader(link.handleNewLeader)
 	p.host.Repeat(auditInterval, link.handleTick)
 }
 

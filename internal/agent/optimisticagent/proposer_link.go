@@ -105,6 +105,16 @@ func (l *proposerLink) addCandidate(added *candidate) {
 	}
 }
 
+// handleNewLeader repeats the claims that the receiver's previous leader may have refused or lost. A standby's wait
+// starts again, because no proposer could claim without a leader.
+func (l *proposerLink) handleNewLeader() {
+	for _, waiting := range l.candidates {
+		waiting.addedAt, waiting.isDue = l.host.Env.Elapsed(), waiting.isDue || !waiting.isProbe
+	}
+	l.proposer.scheduleFlush()
+	l.rescanTail()
+}
+
 // rescanTail checks the newest claims, which a restart or a lost leader may have dropped.
 func (l *proposerLink) rescanTail() {
 	l.extendScan(max(l.next, tailLength+1)-tailLength, l.next, l.next > tailLength+1)

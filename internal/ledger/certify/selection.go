@@ -4,26 +4,20 @@ import (
 	"math/bits"
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/timeutil"
 	"github.com/fallowmere/hopgate/ir"
 )
 
 // Normally only a majority signs, which saves CPU. If one of them is late, all members are asked. Their answers do not
 // show who is fastest, because the others first apply the blocks that they have put off. So one more signer than
 // necessary then signs unasked for a trial, after which the one that was needed least is dropped.
-const (
-	// All members are asked after timeoutFactor times the median duration of a collection, within these bounds. A leader
-	// that reads its frames late would only add to its work.
-	timeoutFactor, minSignerTimeout, maxSignerTimeout = 4, 20 * time.Millisecond, 100 * time.Millisecond
-	// medianStepDivisor is the inverse of the relative change of the median per certificate.
-	medianStepDivisor     = 8
-	trialCertificateCount = 16
-)
+const trialCertificateCount = 16
 
 // selection chooses the peers that sign without a timeout.
 type selection struct {
 	// preferredSigners is their bitmap.
 	preferredSigners uint32
-	medianDuration   time.Duration
+	hedgeDelay       timeutil.HedgeDelay
 	// needsSpare makes the sender of the next signature a preferred signer, unless it is one.
 	needsSpare bool
 	// The trial ends after remainingCount certificates. usedCounts has, by member index, those that had its signature.
@@ -31,9 +25,7 @@ type selection struct {
 	usedCounts     [ir.MaxSigners]int
 }
 
-func (s *selection) getSignerTimeout() time.Duration {
-	return min(max(timeoutFactor*s.medianDuration, minSignerTimeout), maxSignerTimeout)
-}
+func (s *selection) getSignerTimeout() time.Duration { return s.hedgeDelay.Get() }
 
 // recordLateSignature takes a signature that was too late for its certificate.
 func (s *selection) recordLateSignature(index int) {
@@ -44,14 +36,9 @@ func (s *selection) recordLateSignature(index int) {
 
 // recordCertificate takes the bitmap of the peers whose signatures completed a certificate after duration.
 func (s *selection) recordCertificate(signers uint32, duration time.Duration, hasAskedAll bool) {
-	s.medianDuration = max(s.medianDuration, minSignerTimeout/timeoutFactor)
-	if step := s.medianDuration / medianStepDivisor; duration < s.medianDuration {
-		s.medianDuration -= step
-	} else {
-		s.medianDuration = min(s.medianDuration+step, maxSignerTimeout/timeoutFactor)
-	}
+	s.hedgeDelay.AddSample(duration)
 	if hasAskedAll {
-		*s = selection{preferredSigners: signers, medianDuration: s.medianDuration, needsSpare: true, remainingCount: trialCertificateCount}
+		*s = selection{preferredSigners: signers, hedgeDelay: s.hedgeDelay, needsSpare: true, remainingCount: trialCertificateCount}
 		return
 	}
 	if s.remainingCount == 0 {

@@ -18,9 +18,9 @@ const (
 	Lease              = 12 * time.Second
 	maxSubscriberCount = 4096
 	maxTopicCount      = 256
-	// An upload is confirmed after UploadPartSize bytes and uploadNoticeInterval without a reply. That interval exceeds the
-	// one of an agent's polls.
-	UploadPartSize       = 32 << 10
+	// UploadPartSize is the least number of bytes of an agent's upload that the leader confirms.
+	UploadPartSize = 32 << 10
+	// uploadNoticeInterval is the time without a reply after which it does. It exceeds the interval of an agent's polls.
 	uploadNoticeInterval = 700 * time.Millisecond
 )
 
