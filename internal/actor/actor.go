@@ -46,6 +46,9 @@ type Environment interface {
 	// ReleaseConnection closes the connection to peer, if any, without a Disconnect hint. The next
 	// frame from either side opens a new one.
 	ReleaseConnection(peer string)
+	// ResetConnection discards the frames for peer that have not left yet, and breaks the connection, if any.
+	// Only peer gets a Disconnect hint.
+	ResetConnection(peer string)
 	// After runs callback as an event once delay has elapsed.
 	After(delay time.Duration, callback func()) Timer
 	// Offload runs work concurrently with the actor, then done as an event.

@@ -53,6 +53,18 @@ func TestBusyLedgerAndItsAgentsReplaceAHungLeaderInHalfASecond(t *testing.T) {
 	})
 }
 
+func TestHungLeaderIsReplacedInHalfASecondEarlyInALoad(t *testing.T) {
+	runSeeds(t, 8, func(t *testing.T, seed uint64) {
+		g := newTestGroup(t, seed, 4+int(seed%4), useLowBusyRate)
+		leader := g.waitForLeader()
+		g.world.RunFor(time.Duration(seed-1) * 700 * time.Millisecond)
+		defer g.startBusyLoad()()
+		g.world.RunFor(5 * time.Second)
+		g.world.Pause(leader.name)
+		g.waitForSuccessor(leader, 570*time.Millisecond)
+	})
+}
+
 func TestOnlyTheNextLeaderOfABusyLedgerStaysConnectedToItsAgents(t *testing.T) {
 	g := newTestGroup(t, 1, 5, useLowBusyRate)
 	agent, leader := g.startAgent(), g.waitForLeader()

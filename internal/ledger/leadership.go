@@ -72,6 +72,10 @@ func (r *Replica) handleTick(lateness time.Duration) {
 		r.uploader.ReportCatchUp(peer, r.node.GetMatch)
 	}
 	if activeCount < r.group.Majority {
+		// The followers would take its queued appends for signs of a working leader.
+		for _, peer := range r.group.Peers {
+			r.env.ResetConnection(peer.Name)
+		}
 		r.node.StepDown()
 		return
 	}

@@ -44,7 +44,7 @@ func TestFollowerCatchesUpFromTheLogOverASlowLink(t *testing.T) {
 	})
 }
 
-func TestKnownIssueQueuedAppendsOfAFormerLeaderDelayTheElection(t *testing.T) {
+func TestQueuedAppendsOfAFormerLeaderDoNotDelayTheElection(t *testing.T) {
 	t.Parallel()
 	// A longer entry would take an election timeout to transmit.
 	g := newTestGroup(t, 1, 4, func(config *Config) { config.EntrySpan = 100 * time.Millisecond })
@@ -57,11 +57,8 @@ func TestKnownIssueQueuedAppendsOfAFormerLeaderDelayTheElection(t *testing.T) {
 		g.submit(leader, fmt.Sprint(index, strings.Repeat("x", 16<<10)))
 		g.world.RunFor(50 * time.Millisecond)
 	}
-	g.waitUntil("step-down", time.Second, func() bool { return g.findLeader() == nil })
-	steppedDownAt := g.world.Elapsed()
-	g.waitForSuccessor(leader, 10*time.Second)
-	delay := g.world.Elapsed() - steppedDownAt
-	knownissue.Expect(t, delay > 2*time.Second, fmt.Sprintf("the election ends %s after the step-down", delay))
+	g.waitUntil("step-down", time.Second, func() bool { return !leader.node.IsLeader() })
+	g.waitForSuccessor(leader, 300*time.Millisecond)
 }
 
 // limitInboundLink makes all frames to receiver share one link of bytesPerSecond, with an unbounded queue.

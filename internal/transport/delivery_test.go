@@ -209,6 +209,22 @@ func TestReleasedConnectionClosesWithoutHintAndReopens(t *testing.T) {
 	b.expectNoEvents()
 }
 
+func TestResetConnectionDiscardsQueuedFramesAndReopens(t *testing.T) {
+	network := newTestNetwork(t)
+	a, b := network.startProcess("a", loopbackAddress), network.startProcess("b", loopbackAddress)
+	a.sendText("b", "before")
+	b.expectText("a", "before")
+	a.runEvent(func() {
+		a.environment.Send("b", []byte("discarded"))
+		a.environment.ResetConnection("b")
+	})
+	b.expectDisconnect("a")
+	a.sendText("b", "after")
+	b.expectText("a", "after")
+	a.expectNoEvents()
+	b.expectNoEvents()
+}
+
 func TestBlockedPeers(t *testing.T) {
 	network := newTestNetwork(t)
 	a, b := network.startProcess("a", loopbackAddress), network.startProcess("b", loopbackAddress)

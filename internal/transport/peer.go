@@ -158,6 +158,16 @@ func (r *Runtime) releaseConnection(name string) {
 	}
 }
 
+// resetConnection makes the kernel discard its unsent bytes too.
+func (r *Runtime) resetConnection(name string) {
+	if remote := r.peers[name]; remote != nil {
+		if remote.clearQueue(); remote.connection != nil {
+			_ = remote.connection.socket.tcp.SetLinger(0) // It fails only for a closed socket.
+			r.removeConnection(remote)
+		}
+	}
+}
+
 // closeIdleConnections runs once per IdleTimeout. Only the dialler of a connection closes it, and
 // only if it listens, so that either side can open the next one.
 func (r *Runtime) closeIdleConnections() {

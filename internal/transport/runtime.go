@@ -280,6 +280,8 @@ func (e environment) SendParts(to string, head, tail []byte) {
 
 func (e environment) ReleaseConnection(peer string) { e.runtime.releaseConnection(peer) }
 
+func (e environment) ResetConnection(peer string) { e.runtime.resetConnection(peer) }
+
 func (e environment) After(delay time.Duration, callback func()) actor.Timer {
 	return e.runtime.addTimer(delay, callback)
 }

@@ -29,6 +29,7 @@ var outputBuffers = sync.Pool{New: func() any { return new([]byte) }}
 // to a backlog, which a goroutine drains. One goroutine at a time may call Read.
 type socket struct {
 	*rawsocket.Conn
+	tcp *net.TCPConn
 	// pending is nil for a dialled connection.
 	pending *PendingConnection
 
@@ -56,7 +57,7 @@ func newSocket(tcp net.Conn) (*socket, error) {
 		return nil, err
 	}
 	wrapped, err := rawsocket.New(tcp.(*net.TCPConn))
-	return &socket{Conn: wrapped, pending: pending}, errors.Join(err, optionErr)
+	return &socket{Conn: wrapped, tcp: tcp.(*net.TCPConn), pending: pending}, errors.Join(err, optionErr)
 }
 
 // Read implements net.Conn.

@@ -21,6 +21,8 @@ type link struct {
 	isConnected bool
 	// isHintPending is set while a Disconnect hint about the receiver is scheduled for the sender.
 	isHintPending bool
+	// resetCount counts the calls of ResetConnection, each of which ends the frames in flight.
+	resetCount int
 }
 
 // getLink returns a pointer that is valid until the next call for the same process.
@@ -91,7 +93,7 @@ func (i *incarnation) Send(to string, frame []byte) {
 		return
 	}
 	outbound.isConnected = true
-	sent := event{kind: kindFrame, sender: i, peer: receiver, target: receiver.current, frame: frame}
+	sent := event{kind: kindFrame, sender: i, peer: receiver, target: receiver.current, frame: frame, resetCount: outbound.resetCount}
 	if world.drawOutcome(world.options.ReorderRate) {
 		world.schedule(max(world.elapsed, outbound.lastArrival)+world.drawDuration(world.options.ReorderDelay), sent)
 	} else {
@@ -106,6 +108,20 @@ func (i *incarnation) ReleaseConnection(peer string) {
 	other := i.world.getProcess(peer)
 	i.getLink(other).isConnected = false
 	other.getLink(i.process).isConnected = false
+}
+
+// ResetConnection counts the link's extra delay as the sender's queue, which the hint passes.
+func (i *incarnation) ResetConnection(peer string) {
+	world, other := i.world, i.world.getProcess(peer)
+	if !world.IsConnected(i.name, peer) {
+		return
+	}
+	i.ReleaseConnection(peer)
+	outbound := i.getLink(other)
+	outbound.resetCount++
+	if outbound.lastArrival = world.elapsed + world.drawDuration(world.options.Latency); !outbound.isBlocked {
+		world.schedule(outbound.lastArrival, event{kind: kindDisconnect, target: other.current, peer: i.process})
+	}
 }
 
 // IsConnected reports whether a transport would hold a connection between the two processes.
@@ -123,7 +139,7 @@ func (w *World) drawArrival(used *link) time.Duration {
 func (w *World) deliverFrame(current *event) {
 	sender, target := current.sender, current.target
 	switch {
-	case sender.getLink(current.peer).isBlocked:
+	case sender.getLink(current.peer).isBlocked || sender.getLink(current.peer).resetCount != current.resetCount:
 	case target == nil || target.isStopped:
 		w.scheduleHint(sender, current.peer)
 	default:

@@ -24,6 +24,8 @@ type event struct {
 	// peer is the receiver of a frame or the subject of a disconnect hint.
 	peer  *process
 	frame []byte
+	// resetCount is that of a frame's link when it was sent.
+	resetCount int
 }
 
 // Stop implements actor.Timer.

@@ -3,7 +3,9 @@ package consensus
 import "time"
 
 const (
-	// MinSteadyDuration of growth by the busy rate, with no gap above maxSteadyGap, makes the log steady.
+	// minGrowthDuration of growth by the busy rate, with no gap above maxSteadyGap, makes the log steady. After a stall,
+	// which announces more of them, that takes MinSteadyDuration.
+	minGrowthDuration = 2 * RateWindow
 	MinSteadyDuration = 10 * time.Second
 	maxSteadyGap      = 330 * time.Millisecond
 	// MaxBusyGap is the longest gap that a busy leader plans between its appends.
@@ -17,6 +19,8 @@ type logGrowth struct {
 	// startedAt is the end of the last gap, or of the last window below the busy rate.
 	startedAt, lastAt, windowStartedAt time.Duration
 	windowByteCount                    int
+	// unsteadyUntil is MinSteadyDuration after the last stall.
+	unsteadyUntil time.Duration
 	// isNearlyBusy is set if the last window had half of the busy rate, so that a growing load finds the gaps short.
 	isNearlyBusy bool
 	// isHeavy is set from a window with the busy rate until one without half of it.
@@ -24,6 +28,10 @@ type logGrowth struct {
 }
 
 func (g *logGrowth) recordAppend(byteCount, busyRate int, now time.Duration) {
+	// The gaps before a load, and those between its first long entries, are no stalls.
+	if now-g.lastAt > maxSteadyGap && g.isNearlyBusy && (g.lastAt-g.startedAt >= RateWindow || g.lastAt < g.unsteadyUntil) {
+		g.unsteadyUntil = max(g.unsteadyUntil, min(now, g.lastAt+RateWindow)+MinSteadyDuration)
+	}
 	if window := now - g.windowStartedAt; window >= RateWindow {
 		rate := float64(g.windowByteCount) / window.Seconds()
 		g.isHeavy = rate >= float64(busyRate) || g.isHeavy && 2*rate >= float64(busyRate)
@@ -41,7 +49,7 @@ func (g *logGrowth) recordAppend(byteCount, busyRate int, now time.Duration) {
 // IsLogSteady reports whether the log has grown without pauses, so that a stall of the leader is unlikely.
 func (n *Node) IsLogSteady() bool {
 	g, now := &n.growth, n.env.Elapsed()
-	return now-g.lastAt <= maxSteadyGap && now-g.startedAt >= MinSteadyDuration
+	return now-g.lastAt <= maxSteadyGap && now-g.startedAt >= minGrowthDuration && now >= g.unsteadyUntil
 }
 
 // IsNearlyBusy reports whether the log has lately grown by half of the busy rate.
@@ -50,5 +58,5 @@ func (n *Node) IsNearlyBusy() bool { return n.growth.isNearlyBusy }
 // GetTimeSinceAppend returns the age of the last append under the current leader.
 func (n *Node) GetTimeSinceAppend() time.Duration { return n.env.Elapsed() - n.growth.lastAt }
 
-// RecordStall counts a stall of this process as a gap.
-func (n *Node) RecordStall() { n.growth.startedAt = n.env.Elapsed() }
+// RecordStall counts a stall of this process like one of the leader.
+func (n *Node) RecordStall() { n.growth.unsteadyUntil = n.env.Elapsed() + MinSteadyDuration }

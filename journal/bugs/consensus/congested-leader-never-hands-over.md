@@ -20,4 +20,4 @@ It shares the limit of one term per 30 s with the check for a late process, beca
 **Cost.** The leader's uncommitted transactions get an unknown result, and the SDKs repeat them. It learns of its successor late too, and repeats the request and its log line at each tick until then: 51 times in the script.
 
 **Open.** A leader that loses 60% of its inbound frames stays: 2,118 of 3,443 messages had executed after 34 s. The frames that arrive are on time, and in virtual time the group committed over 98% of its load, so presumably the agents' frames are what is missed.
-That fault is the frame-level hook. TCP turns a loss into a delay, which was not tested with a shaped link. No fix was tried. `TestKnownIssueLeaderThatLosesInboundFramesStays` shows it.
+That fault is the frame-level hook. TCP turns a loss into a delay, which was not tested with a shaped link. One fix was tried: a link that loses over 30% of the load reports counted as 200 ms slow. The test drops every second frame, but that hit only 11 to 23% of the reports, even at varying intervals, so it failed in 8 of 8 seeds and was removed. A sound measure needs a sequence number in every frame. `TestKnownIssueLeaderThatLosesInboundFramesStays` shows it.
