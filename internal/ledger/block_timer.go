@@ -38,6 +38,7 @@ func combineLoads(own actor.Load, loads []actor.Load) schedule.Load {
 	if len(loads) > 1 {
 		if loads[1].Utilization > own.Utilization {
 			combined.Utilization, combined.RunQueueRatio = loads[1].Utilization, loads[1].RunQueueRatio
+			combined.FollowerCores = loads[1].Cores
 		}
 		if median := loads[len(loads)/2]; median.RunQueueRatio >= minContendedRunQueueRatio {
 			combined.MedianUtilization = median.Utilization

@@ -122,6 +122,10 @@ func (g *governor) advance(getLoad func() Load, now time.Duration) {
 	if g.window.publicationCount > 0 {
 		load.delay = g.window.totalDelay.Seconds() / float64(g.window.publicationCount)
 	}
+	// The level of a leader without earlier messages is that of its election, when all processes may have been starting.
+	if g.meanMessageRate == 0 && g.findLevel(load, 0) <= baseLevel {
+		g.level, g.meanLoad, g.calmSince = baseLevel, load, now
+	}
 	if messageRate > loadStepFactor*max(g.meanMessageRate, minStepRate) {
 		g.lastLoad = load
 	}
@@ -137,6 +141,7 @@ func (g *governor) updateMeans(load observation, messageRate, batchRate float64)
 	if g.meanLoad.Cores == 0 || load.Cores == 0 {
 		g.meanLoad = load
 	}
+	g.meanLoad.FollowerCores = load.FollowerCores
 	mix(&g.meanLoad.delay, load.delay)
 	mix(&g.meanLoad.OwnCores, load.OwnCores)
 	mix(&g.meanLoad.Utilization, load.Utilization)

@@ -46,7 +46,7 @@ func (l *testLeader) runUntil(end time.Duration, load actor.Load, getLag func(no
 		if l.publicationDelay > 0 {
 			l.addPublication(l.publicationDelay)
 		}
-		l.advance(func() Load { return Load{load, l.medianUtilization} }, l.now+lag)
+		l.advance(func() Load { return Load{Load: load, MedianUtilization: l.medianUtilization} }, l.now+lag)
 		if l.level != level {
 			l.changeCount++
 		}
@@ -94,7 +94,9 @@ func TestLevelOfASteadyLoad(t *testing.T) {
 		"idle cores":                 {actor.Load{Cores: 32, Utilization: 0.4, RunQueueRatio: 0.2}, busyMessageRate, 80},
 		"idle cores, little traffic": {actor.Load{Cores: 32, Utilization: 0.2}, 60, 100},
 		"unknown load":               {actor.Load{}, busyMessageRate, 100},
-		"64% busy":                   {actor.Load{Cores: 32, Utilization: 0.64, RunQueueRatio: 1.2}, busyMessageRate, 100},
+		"64% busy":                   {actor.Load{Cores: 8, Utilization: 0.64, RunQueueRatio: 1.2}, busyMessageRate, 100},
+		"64% of 32 cores":            {actor.Load{Cores: 32, Utilization: 0.64, RunQueueRatio: 1.2}, busyMessageRate, 80},
+		"88% of 32 cores":            {actor.Load{Cores: 32, Utilization: 0.88, RunQueueRatio: 9}, busyMessageRate, 200},
 		"82% busy":                   {actor.Load{Cores: 2, Utilization: 0.82, RunQueueRatio: 3}, busyMessageRate, 200},
 		"saturated":                  {actor.Load{Cores: 1, Utilization: 1, RunQueueRatio: 9}, busyMessageRate, 400},
 		"busy at a low priority":     {actor.Load{Cores: 2, Utilization: 1, RunQueueRatio: 0.05}, busyMessageRate, 80},
@@ -261,6 +263,21 @@ func TestNewLeaderStartsAtTheLevelOfItsLoad(t *testing.T) {
 	for load, expectedLevel := range map[Load]int{{}: baseLevel, {Load: actor.Load{Cores: 2, Utilization: 0.3}}: baseLevel, {MedianUtilization: 0.85}: maxLevel} {
 		if level := newGovernor(Config{Interval: baseInterval}, load, 0).level; level != expectedLevel {
 			t.Errorf("the first level at %+v is %d, expected %d", load, level, expectedLevel)
+		}
+	}
+}
+
+func TestLevelOfABusyStartEndsBeforeTheFirstMessages(t *testing.T) {
+	config := Config{Interval: baseInterval, FinalityDelay: 12 * time.Second}
+	leader := newTestLeader(config)
+	leader.governor = newGovernor(config, Load{Load: actor.Load{Cores: 32, Utilization: 1, RunQueueRatio: 9}}, 0)
+	calm := actor.Load{Cores: 32, Utilization: 0.3, RunQueueRatio: 0.3}
+	for _, step := range []struct {
+		end           time.Duration
+		expectedLevel int
+	}{{0, maxLevel - 1}, {1500 * time.Millisecond, baseLevel}, {5500 * time.Millisecond, 0}} {
+		if leader.runUntil(step.end, calm, getNoLag); leader.level != step.expectedLevel {
+			t.Errorf("the level at %s is %d, expected %d", step.end, leader.level, step.expectedLevel)
 		}
 	}
 }

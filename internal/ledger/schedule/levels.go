@@ -1,6 +1,8 @@
 package schedule
 
 import (
+	"cmp"
+	"math"
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/actor"
@@ -42,6 +44,8 @@ type Load struct {
 	actor.Load
 	// MedianUtilization is that of the followers' median machine, or 0 if the ledger has one machine.
 	MedianUtilization float64
+	// FollowerCores is the size of the follower's machine that has Utilization, or 0 if that is the leader's.
+	FollowerCores float64
 }
 
 // observation is the load of a window, or a moving average of several.
@@ -78,9 +82,12 @@ func (t *thresholds) findLevel(load observation, margin float64) int {
 	if load.Cores > 0 {
 		ownPressure = max(ownPressure, load.OwnCores/load.Cores)
 	}
+	// Many cores share a burst, so from 10 cores on a smaller idle fraction gives the same waits: two thirds of it on 32.
+	idleFactor := 1 / math.Log10(max(cmp.Or(load.FollowerCores, load.Cores), 10))
 	for level, current := range levels[:maxLevel] {
 		limit := current.maxPressure + t.offset - margin
-		if ownPressure <= limit && (load.Utilization <= limit || float64(levels[level+1].percent) > maxPercent) {
+		machineLimit := limit + (1-current.maxPressure)*(1-idleFactor)
+		if ownPressure <= limit && (load.Utilization <= machineLimit || float64(levels[level+1].percent) > maxPercent) {
 			return level
 		}
 	}
