@@ -98,8 +98,10 @@ func (s *session) sendHeartbeat(peer *neighbour, afterSerial uint64) {
 		sent.links = append(sent.links, linkProgress{inbound, s.gateway.GetInboundProgress(inbound, s.now)})
 	}
 	frame := sent.encode()
-	for _, replica := range s.registry.GetValidators(peer.ledger).Members {
-		if replica == peer.leader || peer.leader == "" || peer.isSearching || sent.isSearching {
+	// Each further replica costs a new leader a handshake. So until it has an answer it tries one per tick, beginning
+	// with the first, which placement makes the leader.
+	for index, replica := range s.registry.GetValidators(peer.ledger).Members {
+		if replica == peer.leader || peer.leader == "" && index == max(peer.indirectTickCount-1, 0) || peer.isSearching || sent.isSearching {
 			s.monitor.env.Send(replica, frame)
 		}
 	}

@@ -30,7 +30,7 @@ const (
 	// has waited asks again after it.
 	witnessTransitTime = 5 * time.Second
 	// A waiting leader asks all replicas of a witness, at an interval that grows from the short to the long one.
-	// Any other leader asks one replica at the long interval, or all if a poll for deliveries had no answer.
+	// Any other leader asks one at the long interval, beginning with the first, or all if a poll for deliveries had no answer.
 	shortWitnessInterval = 20 * time.Millisecond
 	longWitnessInterval  = 500 * time.Millisecond
 	// deliveryPollInterval replaces the long one once every witness has agreed. A witness keeps 8 deliveries before gaps
@@ -217,14 +217,14 @@ func (p *Poll) SendQueries() {
 	for _, witness := range p.witnesses {
 		isComplete = isComplete && witness.isComplete
 		if witness.isComplete && !isPolling {
-			p.releaseConnections(witness, "")
+			p.releaseConnections(witness, witness.responder) // The leaders' heartbeats use that connection too.
 		}
 		if witness.pendingCount > 0 || p.isChecked(witness) && !isPolling {
 			continue
 		}
 		for index, name := range witness.Replicas {
 			if isWaiting || isPolling && cmp.Or(witness.responder, name) == name ||
-				!isPolling && index == p.roundCount%len(witness.Replicas) {
+				!isPolling && index == (p.roundCount-1)%len(witness.Replicas) {
 				p.parts.Env.Send(name, frame)
 				witness.isConnected[name] = true
 			}
