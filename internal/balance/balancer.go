@@ -17,8 +17,10 @@ const (
 	minLatePersistence, lateSpread                 = 800 * time.Millisecond, 300 * time.Millisecond
 	minLateCausePersistence, maxLateObservationGap = 300 * time.Millisecond, 400 * time.Millisecond
 	// For a saturated CPU, that needs a target below maxClearPressure. Among machines that are all nearly full, such quick
-	// moves would follow the noise. From a Report.WorkDelay of severeWorkDelay on, maxSeverePressure applies.
-	maxClearPressure, maxSeverePressure, severeWorkDelay = 0.6, 0.8, 250 * time.Millisecond
+	// moves would follow the noise. For a holder that is severely late, maxSeverePressure applies.
+	maxClearPressure, maxSeverePressure = 0.6, 0.8
+	// For takeoverDuration, a new holder opens connections and clears the backlog of the move, which may fill its machine.
+	takeoverDuration = 2500 * time.Millisecond
 	// maxObservationGap bounds the time that one observation counts for.
 	maxObservationGap = time.Second
 	// A role makes freeMoveCount moves without delay, and then one per moveInterval. That bounds the harm of load
@@ -52,19 +54,21 @@ type Balancer struct {
 	lateness persistence
 	// spreadFraction is drawn once for each period in which a cause lasts.
 	spreadFraction float64
+	takeoverEnd    time.Duration
 	// movesExpireAt advances by moveInterval with each move.
 	movesExpireAt time.Duration
 }
 
-// RestartWaits follows a change of the holder that was no decision of a Balancer.
-func (b *Balancer) RestartWaits(now time.Duration) {
+// RecordTakeover follows every change of the holder.
+func (b *Balancer) RecordTakeover(now time.Duration) {
+	b.takeoverEnd = now + takeoverDuration
 	restarted := persistence{observedAt: now}
 	b.anyCause, b.saturatedCause, b.stolenCause, b.slowCause, b.lateness = restarted, restarted, restarted, restarted, restarted
 }
 
 // RecordMove counts a move that any holder's Balancer has decided against the limit of their rate.
 func (b *Balancer) RecordMove(now time.Duration) {
-	b.RestartWaits(now)
+	b.RecordTakeover(now)
 	b.movesExpireAt = min(max(b.movesExpireAt, now)+moveInterval, now+freeMoveCount*moveInterval)
 }
 
@@ -81,7 +85,9 @@ func (b *Balancer) Decide(holder *Report, candidates []Candidate, now time.Durat
 		recent.WorkDelay = max(recent.WorkDelay, MinLateDelay)
 	}
 	id, cause := ChooseTarget(&recent, candidates, random)
-	if cause == CauseBusy && !recent.IsLate() { // The move would delay more messages than the machine does.
+	// A move of a busy holder gains too little if that is on time, or has only just moved.
+	if cause == CauseBusy && (!recent.IsLate() || b.takeoverEnd > 0 && now < b.takeoverEnd+moveInterval) ||
+		cause != CauseSlow && now < b.takeoverEnd {
 		cause = CauseNone
 	}
 	if cause != CauseNone && b.anyCause.duration == 0 {
@@ -98,11 +104,13 @@ func (b *Balancer) Decide(holder *Report, candidates []Candidate, now time.Durat
 		// A hypervisor withholds the CPU in bursts, so the time between them counts half.
 		b.lateness.observedAt += (now - b.lateness.observedAt) / 2
 	}
-	isLate := b.lateness.addObservation(holder.IsLate(), minLatePersistence+time.Duration(b.spreadFraction*float64(lateSpread)), now) &&
+	isLate := b.lateness.addObservation(holder.IsLate() && now >= b.takeoverEnd, minLatePersistence+time.Duration(b.spreadFraction*float64(lateSpread)), now) &&
 		b.anyCause.duration >= minLateCausePersistence && isClearGain(holder, cause, id, candidates)
+	// A disk or a link that has stopped the holder does not recover like a machine that was busy for a moment.
+	isSlow = isSlow || holder.IsSeverelyLate() && cause == CauseSlow && b.slowCause.duration >= minLateCausePersistence && now >= b.takeoverEnd
 	// A holder that is on time leaves one of the free moves, so that the role can still leave a slow machine.
 	if freeCount := b.GetFreeMoveCount(now); (isSlow || isLate) && freeCount > 0 || isDue && freeCount > 1 {
-		b.RestartWaits(now)
+		b.RecordTakeover(now) // A slow holder learns late that the move has succeeded.
 		return id, cause
 	}
 	return 0, CauseNone
@@ -111,7 +119,7 @@ func (b *Balancer) Decide(holder *Report, candidates []Candidate, now time.Durat
 // isClearGain reports whether a move for cause to the candidate with id needs no long observation.
 func isClearGain(holder *Report, cause Cause, id int, candidates []Candidate) bool {
 	maxPressure := maxClearPressure
-	if holder.WorkDelay >= severeWorkDelay {
+	if holder.IsSeverelyLate() {
 		maxPressure = maxSeverePressure
 	}
 	return cause == CauseSlow || cause == CauseStolen || cause == CauseSaturated && slices.ContainsFunc(candidates, func(c Candidate) bool {

@@ -295,6 +295,23 @@ func TestHolderThatIsLateAtEveryOtherTickLeavesLessStolenTime(t *testing.T) {
 	}
 }
 
+// The loads are those of a hub's new leader, which moved again after 1.5 s and 2 s.
+func TestNewHolderStaysWhileItsTakeoverFillsItsMachine(t *testing.T) {
+	var balancer Balancer
+	load := actor.Load{Cores: 1, Utilization: 1, StolenFraction: 0.2, OwnCores: 0.3, RunQueueRatio: 2}
+	holder, random := Report{Load: load, MeanUtilization: 0.4, WorkDelay: 140 * time.Millisecond}, rand.New(rand.NewPCG(1, 0))
+	candidates := []Candidate{{Report: Report{Load: actor.Load{Cores: 1, Utilization: 0.2}}, Cost: 0.4}}
+	balancer.RecordTakeover(0)
+	now, cause := time.Duration(0), CauseNone
+	for cause == CauseNone && now < time.Minute {
+		now += tickInterval
+		_, cause = balancer.Decide(&holder, candidates, now, random)
+	}
+	if now < 3*time.Second || now > 4*time.Second {
+		t.Errorf("the holder moves %s after its takeover, expected 3 to 4 s", now)
+	}
+}
+
 func TestStandbyHoldsARoleWhileThePrimaryHasStolenTime(t *testing.T) {
 	var delegator Delegator
 	var sampler Sampler

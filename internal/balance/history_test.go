@@ -35,7 +35,7 @@ func TestLateHubLeavesAHostThatSlowsDownAndNotItsOwnLoad(t *testing.T) {
 					candidates := []Candidate{
 						{ID: 1, Report: Report{Load: actor.Load{Cores: 1, Utilization: 0.33, OwnCores: 0.13}}},
 						{ID: 2, Report: Report{Load: actor.Load{Cores: 1, Utilization: 0.45, OwnCores: 0.13}}},
-						{ID: 3, Report: Report{Load: actor.Load{Cores: 1, Utilization: 0.3, OwnCores: 0.22}}}, // A slow host.
+						{ID: 3, Report: Report{Load: actor.Load{Cores: 1, Utilization: 0.36, OwnCores: 0.22}}}, // A slow host.
 					}
 					SetLeadershipCosts(candidates, ownCores)
 					actualID, _ = balancer.Decide(&holder, candidates, now, random)

@@ -32,6 +32,8 @@ const (
 	minExcessUtilization = 0.15
 	// saturationDelay is the local delay that a saturated CPU explains.
 	saturationDelay = 800 * time.Millisecond
+	// A role that costs minHeavyCost cores takes the best target. It needs all the room, and few others compete for that.
+	minHeavyCost = 0.25
 	// minWeight is the weight of a target that the role would fill, if that is still better.
 	minWeight = 0.01
 )
@@ -64,7 +66,7 @@ func EstimateCost(processCores float64) float64 {
 }
 
 // SetLeadershipCosts sets each Cost of the followers of a leader that needs ownCores. All members do the same work apart
-// from leading, so a follower that needs more CPU time than the median one is on a slower host.
+// from leading. The median follower measures it, because one may be on a slow host, or forward appends.
 func SetLeadershipCosts(followers []Candidate, ownCores float64) {
 	cores := make([]float64, len(followers))
 	for index := range followers {
@@ -72,11 +74,7 @@ func SetLeadershipCosts(followers []Candidate, ownCores float64) {
 	}
 	slices.Sort(cores)
 	for index := range followers {
-		median, slowdown := cores[len(cores)/2], 1.0
-		if median > 0 {
-			slowdown = min(max(followers[index].OwnCores/median, 1), 2)
-		}
-		followers[index].Cost = EstimateCost((ownCores - median) * slowdown)
+		followers[index].Cost = EstimateCost(ownCores - cores[len(cores)/2])
 	}
 }
 
@@ -179,7 +177,7 @@ func (r *Report) judgeCPU() (cause Cause, maxPressure float64) {
 // The choice is random, weighted by the cube of the CPU that would remain, because many holders see the same reports.
 func ChooseTarget(holder *Report, candidates []Candidate, random Random) (id int, cause Cause) {
 	cpuCause, maxPressure := holder.judgeCPU()
-	totalWeight, tolerance := 0.0, stolenTolerance
+	totalWeight, chosenGain, tolerance := 0.0, 0.0, stolenTolerance
 	if holder.IsLate() {
 		tolerance = lateStolenTolerance
 	}
@@ -219,8 +217,13 @@ func ChooseTarget(holder *Report, candidates []Candidate, random Random) (id int
 			gain *= minWeight
 		}
 		weight := gain * gain * gain
-		if totalWeight += weight; random.Float64()*totalWeight < weight {
-			id, cause = candidate.ID, reason
+		totalWeight += weight
+		isChosen := gain > chosenGain
+		if candidate.Cost < minHeavyCost {
+			isChosen = random.Float64()*totalWeight < weight
+		}
+		if isChosen {
+			id, cause, chosenGain = candidate.ID, reason, gain
 		}
 	}
 	return id, cause

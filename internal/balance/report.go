@@ -16,6 +16,8 @@ import (
 const (
 	// MinLateDelay is the Report.WorkDelay from which a holder is late. A message passes a leader several times.
 	MinLateDelay = 40 * time.Millisecond
+	// severeWorkDelay is the one from which a holder delays its messages by more than a move does.
+	severeWorkDelay = 250 * time.Millisecond
 	// maxDelay bounds each delay of a report, so that one long stall does not dominate MeanLocalDelay.
 	maxDelay = time.Second
 	// meanPeriod is the time constant of the moving averages.
@@ -47,6 +49,9 @@ type Report struct {
 
 // IsLate reports whether the holder delays its messages by about as much as a move would.
 func (r *Report) IsLate() bool { return r.WorkDelay >= MinLateDelay }
+
+// IsSeverelyLate reports whether the holder delays them by more.
+func (r *Report) IsSeverelyLate() bool { return r.WorkDelay >= severeWorkDelay }
 
 // String formats the current values for a log.
 func (r *Report) String() string {

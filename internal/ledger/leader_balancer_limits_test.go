@@ -39,6 +39,15 @@ func TestLateLeaderLeavesWithinTwoSeconds(t *testing.T) {
 	}
 }
 
+func TestLeaderWhoseLogWriteStallsLeavesWithinASecond(t *testing.T) {
+	runSeeds(t, 8, func(t *testing.T, seed uint64) {
+		g, leader, _ := newLoadedGroup(t, seed, useOwnHosts)
+		g.world.RunFor(time.Second + time.Duration(seed)*130*time.Millisecond)
+		delayLogWrites(3*time.Second, leader)
+		g.waitForSuccessor(leader, time.Second)
+	})
+}
+
 func TestBusyLeaderThatIsOnTimeStays(t *testing.T) {
 	t.Parallel()
 	g, leader, _ := newLoadedGroup(t, 1, useOwnHosts)

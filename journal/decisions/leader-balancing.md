@@ -95,7 +95,7 @@ A slow host inflates the leader's own CPU time, and the cost of a move is calcul
 | A late leader always tries another host | Rejected by reading. Under its own overload it would end on a shared machine |
 | The lower quartile of the last minute's seconds with at least 80% of the present work (chosen) | With the measured loads it leaves in about a second, and stays if its work has grown by 40% (`TestLateHubLeavesAHostThatSlowsDownAndNotItsOwnLoad`) |
 
-A new leader has that history after about 4 s. A follower that needs more CPU time than the median one counts as a slower host; before, it made the leadership seem cheaper there.
+A new leader has that history after about 4 s. The cost of a move is calculated from the median follower, because a follower on a slow host made the leadership seem cheap there.
 Hosts slowed down about every 25 s, so a ledger regains a move in 20 s instead of a minute. Placement now keeps two followers of such a hub alone: the shared machines had a tenth of a core less room.
 
 ## Sooner, and to a better target
@@ -106,3 +106,10 @@ So lateness now starts at 40 ms, a tick that is on time counts half, and a late 
 In an earlier run two leaders chose the machine of a relayer, at 54%, within one second, and saturated it. The weight of a target is now the cube of its room. The model's moves and its peak on an idle machine still pass their limits.
 
 The handover itself is cheap. With one forced every 3 s on a network of three ledgers, batches around it were 4 to 28 ms later than usual, at finality delays of 450 ms and 3 s. So the successor does not inherit the subscriptions.
+
+## Second moves, and a stalled disk
+
+In a run with faults, a hub's new leader twice moved again within 2 s, because the takeover itself filled its core. Each move cost that hub about 1.2 s of p99. CPU causes now start 2.5 s after a takeover.
+Both successors were on shared machines, while a follower with its own machine was idler. That was my mistake: I had counted a follower's extra CPU time as a slow host, but the idlest followers forward the appends. That factor is gone, and a role as large as a hub's takes the best target instead of a random one.
+
+A hub's leader whose disk stalled decided after 1.5 s, when its blocks were 1.2 s late. From 250 ms of lateness on, two ticks with a slow disk or link now suffice, and the handover starts in the same tick.

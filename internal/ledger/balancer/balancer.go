@@ -113,7 +113,7 @@ func (b *Balancer) RecordLeaderChange(now time.Duration) {
 	if b.parts.Node.GetLeader() == b.announcedSuccessor && now < b.announcementExpiresAt {
 		b.policy.RecordMove(now)
 	}
-	b.policy.RestartWaits(now)
+	b.policy.RecordTakeover(now)
 	b.successor, b.announcedSuccessor, b.blockDelay, b.impairedDuration, b.tickAt = nil, nil, 0, 0, now
 }
 
@@ -228,6 +228,10 @@ func (b *Balancer) HandleTick(leader Leader) *group.Member {
 		b.parts.Subscribers.SendRoster(b.successor)
 		b.sendQuery(b.successor, querySuccessor)
 		b.recordAnnouncement(b.successor)
+		if own.IsSeverelyLate() { // The successor's connections are not worth a tick.
+			successor, b.successor = b.successor, nil
+			return successor
+		}
 	}
 	return nil
 }
