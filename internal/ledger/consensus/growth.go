@@ -3,9 +3,9 @@ package consensus
 import "time"
 
 const (
-	// minGrowthDuration of growth by the busy rate, with no gap above maxSteadyGap, makes the log steady. After a stall,
-	// which announces more of them, that takes MinSteadyDuration.
+	// minGrowthDuration of growth by the busy rate, with no gap above maxSteadyGap, makes the log steady.
 	minGrowthDuration = 2 * RateWindow
+	// MinSteadyDuration is how long that takes after a stall, which announces more of them.
 	MinSteadyDuration = 10 * time.Second
 	maxSteadyGap      = 330 * time.Millisecond
 	// MaxBusyGap is the longest gap that a busy leader plans between its appends.
