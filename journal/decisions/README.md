@@ -109,3 +109,5 @@ One file per design decision: the problem, each option with its numbers, and the
 - [Writes are scoped by incarnation, not by date](writes-are-scoped-by-incarnation.md)
 - [apptest and the applications](apptest.md)
 - [Changing a network from a topology](topology-apply.md)
+- [Which followers sign](choosing-signers.md)
+- [Relayers race for a late link](relayer-races.md)

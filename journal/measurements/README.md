@@ -24,3 +24,4 @@ Runs and profiles, the failed ones included. Each names its commit.
 - [What the fixes for wrong answers cost](cost-of-correctness.md)
 - [Where the time goes](where-the-time-goes.md)
 - [What the fixes of rules version 5 cost](cost-of-rules-5.md)
+- [One slow machine among small ones](small-machines-slow-one.md)

@@ -18,3 +18,4 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [A restore undid an accepted clock step, and a lost key executed twice](restore-undoes-accepted-clock-step.md) | `TestLostTransactionIsRefusedAfterARestoreThatUndoesAnAcceptedStep` |
 | [Refusing sends while several witnesses are ahead does not fix early deadlines](refusing-sends-behind-several-witnesses.md) | `TestKnownIssueSourceWhoseClocksStayBehindSetsEarlyDeadlines` |
 | [The start and the end of a slew shorten a delay](start-and-end-of-a-slew-shorten-a-delay.md) | `TestStartAndEndOfASlewShortenNoDelay` |
+| [Slews and small clock steps shortened finality delays and challenge windows](slews-and-small-steps-shorten-delays.md) | `TestSlewShortensNoDelayAndNoWindow` |

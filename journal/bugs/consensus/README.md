@@ -29,3 +29,5 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [One follower with a slow disk delayed its whole ledger](slow-follower-delays-ledger.md) | `TestRaftLogReadsDoNotWaitForASync` |
 | [A leader on a congested inbound link stopped its ledger](congested-leader-never-hands-over.md) | `TestLeaderOnACongestedLinkHandsOver` |
 | [A rolling restart with one member down left a ledger waiting for its witness](rolling-restart-waits-for-witness.md) | `TestRollingRestartWithAMemberDownNeedsNoWitness` |
+| [The balancer's guards kept a leader on a slow or saturated machine](guards-keep-a-slow-leader.md) | `TestLeaderLeavesASlowDiskAfterElections` |
+| [A hung leader was replaced late in the first 10 s of a load](hung-leader-early-in-a-load.md) | `TestHungLeaderIsReplacedInHalfASecondEarlyInALoad` |

@@ -85,3 +85,4 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [`audit` and `test/promises` reported false violations across a restore](checkers-across-a-restore.md) | `TestRestoreExplainsOnlyTheEffectsOfItsLostBlocks` |
 | [A rolled-back ledger served although a witness had been shown a lost block](hidden-evidence-of-a-rollback.md) | `TestLowForgedClaimHidesNoLostClaim` |
 | [The API's history cache outlived the replica's state](history-cache-outlives-the-state.md) | `TestHistoryCacheDoesNotOutliveItsGateway` |
+| [Nothing named a disk that a restore had set aside](set-aside-disk-is-not-named.md) | `TestRestoreAndLossesNameADiskThatWasSetAside` |

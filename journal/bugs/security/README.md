@@ -24,3 +24,4 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [Old claims could be replayed after an unfreeze](claims-replayed-after-unfreeze.md) | `TestLinkStateUnderRulesV5` |
 | [Stolen keys make a genuine message execute after a forged predecessor](forged-watermark-vouches-for-predecessor.md) | `TestSuccessorOfAnUnknownOutcomeFollowsTheResolution` |
 | [A short window ended before a watcher read the claim](short-window-ends-before-a-watcher-reads.md) | `TestWatchersChallengeWithinAShortWindow` |
+| [One stolen TLS key of a replica can lose a final block](stolen-replica-key-loses-blocks.md) | `TestKnownIssueStolenReplicaKeyLosesAFinalBlock` |
