@@ -81,15 +81,26 @@ func (c *connection) handle(process func() error) error {
 	return process()
 }
 
+// recordDuration ends the backoff unless the stream was short. A replica that answers and then ends the stream at once
+// would otherwise be retried without a delay.
+func (c *connection) recordDuration() {
+	if !c.firstMessageAt.IsZero() && time.Since(c.firstMessageAt) >= maxFailoverDelay {
+		c.failover.failureCount = 0
+	}
+}
+
+// detachFromFailover lets another goroutine use the connection, while its failover goes on to the next replica.
+func (c *connection) detachFromFailover() {
+	c.recordDuration()
+	c.failover = new(*c.failover)
+}
+
 // close ends the connection and classifies err, the reason for it.
 func (c *connection) close(err error) *replicaError {
 	c.watchdog.Stop()
 	c.prober.stopProbes()
 	defer c.cancel(nil)
-	// A replica that answers and then ends the stream at once would otherwise be retried without a delay.
-	if !c.firstMessageAt.IsZero() && time.Since(c.firstMessageAt) >= maxFailoverDelay {
-		c.failover.failureCount = 0
-	}
+	c.recordDuration()
 	if failure, ok := errors.AsType[*replicaError](context.Cause(c.ctx)); ok {
 		return failure
 	}

@@ -88,11 +88,16 @@ type Producer struct {
 	cancel   context.CancelFunc
 	stopped  chan struct{}
 	// wake tells the transmitting goroutine that its state changed.
-	wake chan struct{}
+	wake           chan struct{}
+	formerSessions formerSessions
+	// callbackMutex is held during callbacks, which any session may call. It is locked before mutex.
+	callbackMutex sync.Mutex
 
 	mutex  sync.Mutex
 	queue  sendQueue
 	window window
+	// lastTag numbers the transmissions of all sessions.
+	lastTag uint64
 	// ledgerScope is from the last heartbeat. It is set from rules version 4 on.
 	ledgerScope scope
 	// sender identifies the producer to its ordered channels.
@@ -162,7 +167,7 @@ func (c *Client) newProducer(ledger ir.LedgerID, id ir.ProducerID, options Produ
 
 // Send accepts message and returns. Unless it returns an error, done is called exactly once: with
 // the ID when the message is saved, or with an error, which matches ErrUnknownFate if the message
-// may have been saved. The calls of done are in the order of the calls of Send, on one goroutine;
+// may have been saved. The calls of done are in the order of the calls of Send, one at a time;
 // they must not wait for this producer. ctx bounds only the wait for buffer space.
 //
 // A rate limit delays an ordered message. If one fails without an effect, for example with ir.CodeBacklogFull,

@@ -24,7 +24,7 @@ import (
 	"github.com/fallowmere/hopgate/test/faultyledger"
 )
 
-var orderSeedCount = flag.Uint64("order-seeds", 300, "the number of seeds of TestProducerKeepsOrderUnderSeededFaults")
+var orderSeedCount = flag.Uint64("order-seeds", 300, "the number of seeds of each TestProducerKeepsOrderUnderSeededFaults")
 
 // shortOrderSeedCount of those seeds run without the tag long.
 const shortOrderSeedCount = 32
@@ -143,20 +143,27 @@ func (s *orderedSender) recordRound(round []*sentMessage) {
 	}
 }
 
-func TestProducerKeepsOrderUnderSeededFaults(t *testing.T) {
+func TestProducerKeepsOrderUnderSeededFaults(t *testing.T) { runOrderSeeds(t, false) }
+
+func TestProducerKeepsOrderUnderSeededFaultsAndHandovers(t *testing.T) { runOrderSeeds(t, true) }
+
+func runOrderSeeds(t *testing.T, hasHandovers bool) {
 	for seed := range *orderSeedCount {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			if seed >= shortOrderSeedCount {
 				longtest.SkipUnlessEnabled(t)
 			}
 			t.Parallel()
-			runInVirtualTime(t, func(t *testing.T) { checkSeededOrder(t, seed) })
+			runInVirtualTime(t, func(t *testing.T) { checkSeededOrder(t, seed, hasHandovers) })
 		})
 	}
 }
 
-func checkSeededOrder(t *testing.T, seed uint64) {
+func checkSeededOrder(t *testing.T, seed uint64, hasHandovers bool) {
 	ledger, sdk := startFaultyLedger(t, seed)
+	if hasHandovers {
+		ledger.EnableHandovers()
+	}
 	producer, err := sdk.NewProducerWithOptions("A", client.ProducerOptions{StallTimeout: 2 * time.Second})
 	mustSucceed(t, err)
 	workload := ledger.Workload

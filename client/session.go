@@ -2,9 +2,9 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"math"
-	"sync"
 	"time"
 
 	"github.com/fallowmere/hopgate/ir"
@@ -17,7 +17,7 @@ const sessionIdleTimeout = 10 * time.Second
 // errSessionDone ends a session for a reason that is not the replica's fault.
 var errSessionDone = errors.New("session is done")
 
-// run opens one session after another while there are operations. All callbacks run on it.
+// run opens one session after another while there are operations.
 func (p *Producer) run() {
 	defer close(p.stopped)
 	policy := failover{client: p.client}
@@ -91,9 +91,10 @@ func (p *Producer) hasNoProgressFor(timeout time.Duration) bool {
 // runSession transmits from the oldest unanswered transaction on, once the replica has confirmed
 // that it leads. It returns nil if the session ended with errSessionDone.
 func (p *Producer) runSession(current *connection, onLeader func()) *replicaError {
-	s := &session{stream: current.replica.service.SubmitStream(current.ctx), unanswered: map[uint64]*transaction{}}
+	s := &session{connection: current, stream: current.replica.service.SubmitStream(current.ctx), unanswered: map[uint64]*transaction{}}
 	s.batches.fixedInterval = p.options.BatchInterval
-	var transmitter sync.WaitGroup
+	var transmitting context.Context
+	transmitting, s.stopTransmitter = context.WithCancel(current.ctx)
 	_ = s.stream.Send(nil) // This sends the headers. Receive reports the cause of a failure.
 	response, err := s.stream.Receive()
 	if err == nil {
@@ -102,22 +103,29 @@ func (p *Producer) runSession(current *connection, onLeader func()) *replicaErro
 	if err == nil {
 		onLeader()
 		p.recordHeartbeat(response)
-		transmitter.Go(func() { p.transmit(current.ctx, s) })
+		s.transmitter.Go(func() { p.transmit(transmitting, s) })
 	}
-	isEndedByClient := false
-	for err == nil {
-		if err = p.client.checkConfirmation(current.replica); err == nil {
-			err = current.handle(func() error { return p.handleResponse(s, response) })
+	for ; err == nil; response, err = s.stream.Receive() {
+		if err = p.handleMessage(s, response); err == nil {
+			continue
 		}
-		if isEndedByClient = err != nil; !isEndedByClient {
-			response, err = s.stream.Receive()
+		failure, isFailure := errors.AsType[*replicaError](err)
+		if isFailure && response.Tag != 0 && isLeadershipLoss(response) && p.keepFormerSession(s) {
+			return failure
 		}
+		return p.closeSession(s, err, true)
 	}
-	failure := current.close(err)
+	return p.closeSession(s, err, false)
+}
+
+// closeSession ends s because of err, and makes the transactions that it has not answered wait for another transmission.
+func (p *Producer) closeSession(s *session, err error, isEndedByClient bool) *replicaError {
+	failure := s.connection.close(err)
+	s.stopTransmitter()
 	// The stream is cancelled already. CloseResponse ends a blocked Send, and Connect forbids
 	// calling CloseRequest during one.
 	_ = s.stream.CloseResponse()
-	transmitter.Wait()
+	s.transmitter.Wait()
 	_ = s.stream.CloseRequest()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -129,11 +137,28 @@ func (p *Producer) runSession(current *connection, onLeader func()) *replicaErro
 	if code := failure.cause.Code; !isEndedByClient && (code == ir.CodeOverloaded || code == ir.CodeRateLimited) {
 		p.window.overload = failure // The replica can refuse the stream before its first transaction.
 	}
-	p.window.rewind(0)
+	if oldest := s.findOldestAwaited(); oldest != nil {
+		p.window.rewindTo(oldest)
+	}
+	p.wakeTransmitter()
 	if errors.Is(err, errSessionDone) {
 		return nil
 	}
 	return failure
+}
+
+// isLeadershipLoss reports whether response may come from a leader that has stepped down, and still applies its blocks.
+func isLeadershipLoss(response *hopgatev1.SubmitStreamResponse) bool {
+	code := ir.Code(response.Error.GetCode())
+	return code == ir.CodeNotLeader || code == ir.CodeUnavailable
+}
+
+// handleMessage is handleResponse if the session's replica is not revoked.
+func (p *Producer) handleMessage(s *session, response *hopgatev1.SubmitStreamResponse) error {
+	if err := p.client.checkConfirmation(s.connection.replica); err != nil {
+		return err
+	}
+	return s.connection.handle(func() error { return p.handleResponse(s, response) })
 }
 
 // decodeResponse returns the results of a transmission, or why it has none.
@@ -153,6 +178,12 @@ func decodeResponse(response *hopgatev1.SubmitStreamResponse) ([]ir.OperationRes
 
 // handleResponse returns an error if the session must end.
 func (p *Producer) handleResponse(s *session, response *hopgatev1.SubmitStreamResponse) error {
+	if response.Tag == 0 && response.Error != nil { // The replica no longer leads, and still answers.
+		if p.checkFormerSession(s) != nil {
+			return decodeError(response.Error)
+		}
+		return nil
+	}
 	if response.Tag == 0 {
 		p.recordHeartbeat(response)
 		p.mutex.Lock()
@@ -165,11 +196,16 @@ func (p *Producer) handleResponse(s *session, response *hopgatev1.SubmitStreamRe
 		return p.checkProgress(s)
 	}
 	results, failure := decodeResponse(response)
-	if failure != nil && failure.mayBecomeFinal() {
-		return failure
-	}
 	p.mutex.Lock()
 	transmitted := s.unanswered[response.Tag]
+	if failure != nil && failure.mayBecomeFinal() {
+		if delete(s.unanswered, response.Tag); transmitted != nil && transmitted.tag == response.Tag && transmitted.results == nil {
+			p.window.rewindTo(transmitted)
+		}
+		p.mutex.Unlock()
+		p.wakeTransmitter()
+		return failure
+	}
 	if transmitted == nil || failure == nil && len(results) != len(transmitted.operations) {
 		p.mutex.Unlock()
 		return &replicaError{cause: ir.Errorf(ir.CodeInternal, "the response with tag %d and %d results matches no transaction",
@@ -211,7 +247,7 @@ func (p *Producer) handleResponse(s *session, response *hopgatev1.SubmitStreamRe
 	return nil
 }
 
-// checkProgress ends a session that is idle or stalled.
+// checkProgress ends a session that is idle or stalled, or whose oldest transaction a former leader has refused.
 func (p *Producer) checkProgress(s *session) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -225,7 +261,7 @@ func (p *Producer) checkProgress(s *session) error {
 		return cmp.Or(p.window.overload, &replicaError{cause: ir.Errorf(ir.CodeUnavailable, "its leader finished no transaction for %v",
 			p.options.StallTimeout)})
 	}
-	if p.acceptedCount == p.finishedCount && time.Since(p.progressAt) > sessionIdleTimeout {
+	if p.window.isOldestRefused() || p.acceptedCount == p.finishedCount && time.Since(p.progressAt) > sessionIdleTimeout {
 		return errSessionDone
 	}
 	return nil
@@ -245,6 +281,8 @@ func selectResult(results []ir.OperationResult, index int, err error) (ir.Operat
 // reportResults calls the callbacks of finished. With keepsChannelOrder, it instead calls all that are due, in the order
 // of the calls of Send.
 func (p *Producer) reportResults(finished []*operation) {
+	p.callbackMutex.Lock()
+	defer p.callbackMutex.Unlock()
 	if p.options.keepsChannelOrder {
 		p.mutex.Lock()
 		finished = p.takeReportable()
@@ -287,6 +325,7 @@ func (p *Producer) resetWindow(cause error) []*transaction {
 // finishRefused fails the oldest transaction if the ledger refused it for good. Its sequence then
 // stays unused, so no later transaction can be applied: their operations go back to the queue.
 func (p *Producer) finishRefused() {
+	p.formerSessions.closeAll()
 	p.mutex.Lock()
 	if !p.window.isOldestRefused() {
 		p.mutex.Unlock()
@@ -319,6 +358,7 @@ func (p *Producer) finishRefused() {
 
 // abandonAll fails every unanswered operation with cause, between sessions.
 func (p *Producer) abandonAll(cause error) {
+	p.formerSessions.closeAll()
 	p.mutex.Lock()
 	finished, transactions := p.throttle.takeRefused(), p.resetWindow(cause)
 	for _, refused := range finished {

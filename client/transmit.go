@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -12,13 +13,15 @@ import (
 
 const maxBatchBytes = 1 << 20
 
-// session is a producer's stream to the leader. Its fields are guarded by the producer's mutex.
+// session is a producer's stream to a leader. The producer's mutex guards unanswered and batches.
 type session struct {
-	stream *connect.BidiStreamForClient[hopgatev1.SubmitStreamRequest, hopgatev1.SubmitStreamResponse]
+	connection *connection
+	stream     *connect.BidiStreamForClient[hopgatev1.SubmitStreamRequest, hopgatev1.SubmitStreamResponse]
 	// unanswered maps tags to the transactions that were transmitted with them.
-	unanswered map[uint64]*transaction
-	lastTag    uint64
-	batches    batchTimer
+	unanswered      map[uint64]*transaction
+	batches         batchTimer
+	transmitter     sync.WaitGroup
+	stopTransmitter context.CancelFunc
 }
 
 func (p *Producer) isFullBatch(count, bytes int) bool {
@@ -55,9 +58,12 @@ func (p *Producer) takeBatch(limits batchLimits, now time.Time) *transaction {
 
 // selectTransmission returns the transaction to transmit now and its tag. Otherwise it returns
 // nil and the time to wait, which is 0 if only a wake can change the answer.
-func (p *Producer) selectTransmission(s *session) (*transaction, uint64, time.Duration) {
+func (p *Producer) selectTransmission(ctx context.Context, s *session) (*transaction, uint64, time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if ctx.Err() != nil {
+		return nil, 0, 0
+	}
 	now, w := time.Now(), &p.window
 	if p.requeueRefused(now) {
 		s.batches.dueAt = now // The operations that no pace delays may still reach their tick.
@@ -99,11 +105,11 @@ func (p *Producer) selectTransmission(s *session) (*transaction, uint64, time.Du
 		return nil, 0, 0
 	}
 	w.next++
-	s.lastTag++
+	p.lastTag++
 	selected.unrefusedCount++
 	selected.transmittedAt = now
-	selected.tag, s.unanswered[s.lastTag] = s.lastTag, selected
-	return selected, s.lastTag, 0
+	selected.tag, s.unanswered[p.lastTag] = p.lastTag, selected
+	return selected, p.lastTag, 0
 }
 
 // transmit writes transactions to the session's stream until ctx ends or a write fails. The
@@ -111,14 +117,17 @@ func (p *Producer) selectTransmission(s *session) (*transaction, uint64, time.Du
 func (p *Producer) transmit(ctx context.Context, s *session) {
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
+	defer p.wakeTransmitter() // It may have taken the wake of the next session's transmitter.
 	for ctx.Err() == nil {
-		selected, tag, delay := p.selectTransmission(s)
+		selected, tag, delay := p.selectTransmission(ctx, s)
 		if selected != nil {
-			if selected.Signature == (ir.Signature{}) {
-				digest, _ := selected.Hash(p.client.Registry().Network())
-				selected.Signature = p.client.config.Key.Sign(digest)
-			}
-			if s.stream.Send(&hopgatev1.SubmitStreamRequest{Tag: tag, Transaction: selected.Encode()}) != nil {
+			selected.signing.Do(func() {
+				if selected.Signature == (ir.Signature{}) {
+					digest, _ := selected.Hash(p.client.Registry().Network())
+					selected.Signature = p.client.config.Key.Sign(digest)
+				}
+			})
+			if s.stream.Send(&hopgatev1.SubmitStreamRequest{Tag: tag, Transaction: selected.Encode(), OutlastsLeadership: true}) != nil {
 				return
 			}
 			continue

@@ -10,7 +10,7 @@ func TestStalledProducerStartsNoTransmission(t *testing.T) {
 	for idleDuration, expected := range map[time.Duration]bool{0: true, 2 * time.Hour: false} {
 		p := &Producer{options: ProducerOptions{StallTimeout: time.Hour}, acceptedCount: 1, progressAt: time.Now().Add(-idleDuration)}
 		p.window.push(&transaction{})
-		if selected, _, _ := p.selectTransmission(&session{unanswered: map[uint64]*transaction{}}); (selected != nil) != expected {
+		if selected, _, _ := p.selectTransmission(t.Context(), &session{unanswered: map[uint64]*transaction{}}); (selected != nil) != expected {
 			t.Errorf("after %v without progress the transmission is %v, expected one: %t", idleDuration, selected, expected)
 		}
 	}

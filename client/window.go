@@ -1,6 +1,7 @@
 package client
 
 import (
+	"sync"
 	"time"
 
 	"github.com/fallowmere/hopgate/ir"
@@ -19,6 +20,8 @@ type transaction struct {
 	ir.ClientTransaction
 	operations []*operation
 	size       int
+	// signing excludes the transmitters of two sessions from setting Signature together.
+	signing sync.Once
 	// tag is of the latest transmission, or 0 if the transaction waits for another one.
 	tag uint64
 	// transmittedAt is the time of the latest transmission.
@@ -119,6 +122,11 @@ func (w *window) rewind(index int) {
 	}
 }
 
+// rewindTo is rewind for the index of first, which is in the window.
+func (w *window) rewindTo(first *transaction) {
+	w.rewind(int(first.Sequence - w.transactions[0].Sequence))
+}
+
 // recordRefusal handles the refusal of the transmission of refused with tag.
 func (w *window) recordRefusal(refused *transaction, tag uint64, refusal *ir.Error, current *registry.Registry) {
 	refused.unrefusedCount--
@@ -129,16 +137,19 @@ func (w *window) recordRefusal(refused *transaction, tag uint64, refusal *ir.Err
 	case ir.CodeOverloaded, ir.CodeRateLimited:
 		w.overload = &replicaError{cause: refusal, answered: true}
 		w.lastOverload, w.overloadSequence, w.overloadAt = refusal, refused.Sequence, time.Now()
-		w.rewind(int(refused.Sequence - w.transactions[0].Sequence))
+		w.rewindTo(refused)
 		if w.paces.recordRefusal(refusal, refused.Operations, current, time.Now()) {
 			w.scopedResumeAt = time.Now().Add(max(minResendDelay, refusal.RetryAfter.Std()))
 			return
 		}
-	case ir.CodeSequenceGap, ir.CodeNotLeader:
+	case ir.CodeNotLeader:
+		w.rewindTo(refused)
+		return // The failover has its own backoff.
+	case ir.CodeSequenceGap:
 		w.rewind(0)
 	default:
 		// Later transactions cannot be applied. Transmission stops until this one is the oldest.
-		w.rewind(int(refused.Sequence - w.transactions[0].Sequence))
+		w.rewindTo(refused)
 		refused.refusal = refusal
 		return
 	}

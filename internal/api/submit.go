@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/keys"
+	"github.com/fallowmere/hopgate/internal/ledger"
 	"github.com/fallowmere/hopgate/ir"
 	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
 	"github.com/fallowmere/hopgate/registry"
@@ -29,6 +31,8 @@ const (
 	// maxSubmissionWait bounds the wait for the actor of a streamed transaction with others behind it. Its client could not
 	// see that queue otherwise, because answers take the finality delay.
 	maxSubmissionWait = time.Second
+	// maxElectionWait bounds waitForElection. It is far below a client's failover timeout.
+	maxElectionWait = 250 * time.Millisecond
 )
 
 var errLateSubmission = ir.Errorf(ir.CodeOverloaded, "the client's transactions wait more than %s for this replica; retry later",
@@ -44,7 +48,9 @@ type submission struct {
 	response []byte
 	err      *ir.Error
 	leader   string
-	registry *registry.Registry
+	// isElecting is that of the replica's status, with err.
+	isElecting bool
+	registry   *registry.Registry
 	// reservedBytes is the part of caller.answers that response holds.
 	reservedBytes int
 	// time is the ledger's time, in a heartbeat.
@@ -66,7 +72,8 @@ func (s *server) submit(c *caller, transaction []byte, done func(submission)) {
 			answer = submission{err: errAnswerDropped}
 		}
 		if err != nil {
-			answer.leader = s.Replica.GetStatus().LeaderName
+			status := s.Replica.GetStatus()
+			answer.leader, answer.isElecting = getLeaderHint(status), status.IsElecting
 		}
 		if err != nil && isLinkTransaction && s.OnRefusal != nil {
 			s.OnRefusal(c.Identity, err.Code)
@@ -105,10 +112,11 @@ func (s *server) checkRetirementInstalled(installed *registry.Registry) *ir.Erro
 // checkLeader fails unless the replica leads and the caller is authorized. It runs on the actor.
 func (s *server) checkLeader(c *caller) (current *registry.Registry, err *ir.Error) {
 	status := s.Replica.GetStatus()
-	if isLeader := status.Leader || status.AcceptsRevisions && c.isOperator(); !isLeader && status.LeaderName == "" {
+	isLeader := (status.Leader || status.AcceptsRevisions && c.isOperator()) && status.SuccessorName == ""
+	if !isLeader && status.LeaderName == "" {
 		return nil, ir.Errorf(ir.CodeNotLeader, "the ledger has no leader that this replica knows; retry shortly")
 	} else if !isLeader {
-		return nil, ir.Errorf(ir.CodeNotLeader, "this replica does not accept transactions; the leader is %s", status.LeaderName)
+		return nil, ir.Errorf(ir.CodeNotLeader, "this replica does not accept transactions; the leader is %s", getLeaderHint(status))
 	}
 	err = s.peek(c, func(gateway inspect.Gateway) *ir.Error {
 		current = gateway.GetRegistry()
@@ -117,16 +125,55 @@ func (s *server) checkLeader(c *caller) (current *registry.Registry, err *ir.Err
 	return current, err
 }
 
+func getLeaderHint(status ledger.Status) string {
+	return cmp.Or(status.SuccessorName, status.LeaderName)
+}
+
+// waitForElection returns once the replica serves as the leader or can name another one, if that is imminent. The client
+// would otherwise poll the members, with a backoff.
+func (s *server) waitForElection(ctx context.Context) {
+	ended := make(chan struct{})
+	s.scheduler.enqueue(&getCaller(ctx).heartbeats, func() {
+		if !s.Replica.GetStatus().IsElecting {
+			close(ended)
+			return
+		}
+		var unwatch func()
+		unwatch = s.Replica.WatchBlocks(func() {
+			if !s.Replica.GetStatus().IsElecting {
+				unwatch()
+				close(ended)
+			}
+		})
+	})
+	select {
+	case <-ended:
+	case <-ctx.Done():
+	case <-time.After(maxElectionWait):
+	}
+}
+
 // awaitAnswer submits the transaction of request and waits until it is final or refused.
 func (s *server) awaitAnswer(ctx context.Context, request *hopgatev1.SubmitRequest) submission {
 	c, answers := getCaller(ctx), make(chan submission, 1)
 	if err := s.checkResolutions(ctx, request.Transaction); err != nil {
 		return submission{err: err}
 	}
-	if _, err := awaitTask(ctx, s, &c.writes, func(finish func(struct{}, *ir.Error)) {
-		s.submit(c, request.Transaction, func(answer submission) { answers <- answer })
-		finish(struct{}{}, nil)
-	}); err != nil {
+	trySubmit := func(finish func(isEarly bool, _ *ir.Error)) {
+		isEarly := false
+		s.submit(c, request.Transaction, func(answer submission) {
+			isEarly = answer.isElecting && answer.err.Code == ir.CodeNotLeader
+			answers <- answer
+		})
+		finish(isEarly, nil)
+	}
+	isEarly, err := awaitTask(ctx, s, &c.writes, trySubmit)
+	if isEarly {
+		<-answers
+		s.waitForElection(ctx)
+		_, err = awaitTask(ctx, s, &c.writes, trySubmit)
+	}
+	if err != nil {
 		return submission{err: err}
 	}
 	// From here on the replica's own limits cover the transaction, which waits for finality on disk.
@@ -187,10 +234,14 @@ type answerQueue struct {
 	posted *semaphore.Weighted
 	// waitingCount is their number.
 	waitingCount atomic.Int64
-	caller       *caller
-	ready        chan struct{}
-	mutex        sync.Mutex
-	answers      []submission
+	// unansweredCount is the number of acquired units of unsent.
+	unansweredCount atomic.Int64
+	// outlastsLeadership is that of the last request.
+	outlastsLeadership atomic.Bool
+	caller             *caller
+	ready              chan struct{}
+	mutex              sync.Mutex
+	answers            []submission
 }
 
 func (q *answerQueue) push(answer submission) {
@@ -218,6 +269,7 @@ func (q *answerQueue) flush(stream *submitStream) error {
 		q.caller.memory.release(submissionOverhead)
 		q.caller.answers.release(answer.reservedBytes)
 	}
+	q.unansweredCount.Add(-int64(len(answers)))
 	q.unsent.Release(int64(len(answers)))
 	return nil
 }
@@ -240,7 +292,7 @@ func (s *server) SubmitStream(ctx context.Context, stream *submitStream) error {
 func (s *server) serveSubmitStream(ctx context.Context, stream *submitStream, queue *answerQueue) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if err := pauseReading(ctx, func() error { return s.sendLeaderHeartbeat(ctx, stream, queue) }); err != nil {
+	if err := pauseReading(ctx, func() error { return s.sendLeaderHeartbeat(ctx, stream, queue, true) }); err != nil {
 		return err
 	}
 	received := make(chan error, 1)
@@ -263,7 +315,7 @@ func (s *server) serveSubmitStream(ctx context.Context, stream *submitStream, qu
 		case <-queue.ready:
 			err = queue.flush(stream)
 		case <-ticker.C:
-			err = s.sendLeaderHeartbeat(ctx, stream, queue)
+			err = s.sendLeaderHeartbeat(ctx, stream, queue, false)
 		case err = <-received:
 			return err
 		}
@@ -273,20 +325,27 @@ func (s *server) serveSubmitStream(ctx context.Context, stream *submitStream, qu
 	}
 }
 
-// sendLeaderHeartbeat flushes queue and sends a heartbeat. It fails unless the replica leads.
-func (s *server) sendLeaderHeartbeat(ctx context.Context, stream *submitStream, queue *answerQueue) error {
+// sendLeaderHeartbeat flushes queue and sends a heartbeat. It fails unless the replica leads, or the client still
+// waits for its answers.
+func (s *server) sendLeaderHeartbeat(ctx context.Context, stream *submitStream, queue *answerQueue, waitsForElection bool) error {
 	c := getCaller(ctx)
 	answer, err := awaitTask(ctx, s, &c.heartbeats, func(finish func(submission, *ir.Error)) {
 		current, err := s.checkLeader(c)
 		status := s.Replica.GetStatus()
-		answer := submission{registry: current, leader: status.LeaderName, time: status.MinBlockTime}
+		answer := submission{registry: current, leader: getLeaderHint(status), isElecting: status.IsElecting, time: status.MinBlockTime}
 		answer.tick = readNextTick(s.Replica)
 		finish(answer, err)
 	})
+	if err != nil && answer.isElecting && waitsForElection {
+		s.waitForElection(ctx)
+		return s.sendLeaderHeartbeat(ctx, stream, queue, false)
+	}
 	if flushErr := queue.flush(stream); flushErr != nil {
 		return flushErr
 	}
-	if err != nil {
+	if err != nil && err.Code == ir.CodeNotLeader && queue.outlastsLeadership.Load() && queue.unansweredCount.Load() > 0 {
+		return stream.Send(&hopgatev1.SubmitStreamResponse{Error: convertError(err, answer.leader)})
+	} else if err != nil {
 		return toRedirectingError(err, answer.leader)
 	}
 	heartbeat := &hopgatev1.SubmitStreamResponse{Revision: answer.registry.Revision(), TimeMs: uint64(answer.time)}
@@ -340,6 +399,8 @@ func (s *server) receiveTransaction(ctx context.Context, stream *submitStream, q
 		queue.posted.Release(size)
 		return err
 	}
+	queue.unansweredCount.Add(1)
+	queue.outlastsLeadership.Store(request.OutlastsLeadership)
 	refusal := c.checkRate()
 	if refusal == nil {
 		refusal = s.checkResolutions(ctx, request.Transaction)

@@ -6,6 +6,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/ledger/consensus"
 	"github.com/fallowmere/hopgate/internal/ledger/eventloop"
 	"github.com/fallowmere/hopgate/internal/ledger/group"
+	"github.com/fallowmere/hopgate/ir"
 )
 
 // A planned handover is an ordinary election that the leader asks one follower to start. So the recovery rule's floor
@@ -60,6 +61,9 @@ func (p *proposer) advanceHandover() {
 	if match, _ := r.node.GetMatch(h.successor); match >= r.node.GetCommitIndex() {
 		h.isCampaignRequested = true
 		r.node.RequestCampaign(h.successor)
+		// The clients then reach the successor while it campaigns.
+		p.held.failClients(ir.Errorf(ir.CodeNotLeader, "replica %s hands ledger %d over; send the request to %s",
+			r.group.Self.Name, r.config.Ledger, h.successor.Name))
 		p.restartHandoverTimer()
 	}
 }

@@ -53,8 +53,13 @@ func (p *proposer) admitHeldTransactions() {
 
 // failClients ends the clients' submissions with err. An agent asks the next leader what it has admitted.
 func (h *heldTransactions) failClients(err *ir.Error) {
-	for _, held := range h.submissions {
-		if held.done != nil {
+	offered := h.submissions
+	h.submissions = nil
+	for _, held := range offered {
+		if held.done == nil {
+			h.submissions = append(h.submissions, held)
+		} else {
+			h.byteCount -= len(held.transaction) + pendingOverhead
 			held.refuse(err)
 		}
 	}

@@ -28,6 +28,7 @@ func (r *Replica) Include(transaction []byte) (isIncluded bool) {
 
 // handleLeaderChange runs when the leader, the term or the Raft role has changed.
 func (r *Replica) handleLeaderChange(wasLeader bool) {
+	r.leaderChangedAt = r.env.Elapsed()
 	r.proof.ForgetLeader()
 	if r.node.GetLeader() != nil {
 		r.uptime.ReportRunning()

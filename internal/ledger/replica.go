@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/fallowmere/hopgate/internal/actor"
 	"github.com/fallowmere/hopgate/internal/ledger/balancer"
@@ -40,6 +41,8 @@ type Replica struct {
 	watchers             []*func()
 	counters             counters.Counters
 	stages               stage.Recorder
+	// leaderChangedAt is the monotonic time of the last handleLeaderChange.
+	leaderChangedAt time.Duration
 
 	// These parts outlast a session.
 	clock       *clock.Clock

@@ -20,13 +20,20 @@ const (
 	RoleLeader     Role = "leader"
 )
 
+// maxElectionDuration exceeds the time from a campaign to the service of its winner.
+const maxElectionDuration = 500 * time.Millisecond
+
 // Status is a replica's own view of itself.
 type Status struct {
 	Role Role
 	// witness.balancer.Leader is true if the replica accepts transactions.
 	Leader bool
 	// LeaderName is empty if no leader is known.
-	LeaderName      string
+	LeaderName string
+	// SuccessorName is set on a leader that has asked that member to campaign, and so admits nothing.
+	SuccessorName string
+	// IsElecting is set for up to maxElectionDuration after a change of the leader, until the replica knows one that may serve.
+	IsElecting      bool
 	Recovering      bool
 	Term            uint64
 	AppliedHeight   uint64
@@ -105,6 +112,11 @@ func (r *Replica) GetStatus() Status {
 	if r.node.GetLeader() != nil {
 		status.LeaderName = r.node.GetLeader().Name
 	}
+	if h := &r.proposer.handover; h.isCampaignRequested {
+		status.SuccessorName = h.successor.Name
+	}
+	status.IsElecting = !status.Recovering && !status.Leader && (r.node.GetLeader() == nil || r.node.IsLeader()) &&
+		r.env.Elapsed() < r.leaderChangedAt+maxElectionDuration
 	if r.clock.IsKnown() {
 		status.QuorumTime = ir.Time(r.clock.GetQuorumTime().Milliseconds())
 		status.MinBlockTime = ir.Time(r.clock.GetLedgerTime().Milliseconds())

@@ -69,8 +69,10 @@ type Ledger struct {
 	// answerInterval delays the answers of a stream, so that its sender transmits more before it learns of a refusal.
 	answerInterval time.Duration
 	// faults are those that the seed enables.
-	faults    []fault
-	tickCount int
+	faults []fault
+	// hasHandovers is set from EnableHandovers until faultTickCount.
+	hasHandovers bool
+	tickCount    int
 	// periodFault applies to every transmission before periodEndTick.
 	periodFault   fault
 	periodEndTick int
@@ -130,6 +132,23 @@ func (l *Ledger) EndFaults() {
 	l.faults = nil
 }
 
+// EnableHandovers adds changes of the leader that the streams of SubmitStream outlast.
+func (l *Ledger) EnableHandovers() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.hasHandovers = true
+}
+
+// handOver sometimes drops the blocks that are not final, whose transactions then get no answer.
+func (l *Ledger) handOver() {
+	if l.source.ChangeLeader(); l.random.IntN(4) == 0 {
+		l.source.DiscardPending()
+	}
+	for deposed := range l.connections {
+		deposed.isDeposed = true
+	}
+}
+
 // Step advances the ledger by gatewaytest.Tick. The streams of SubmitStream need its calls.
 func (l *Ledger) Step() {
 	l.mutex.Lock()
@@ -138,6 +157,7 @@ func (l *Ledger) Step() {
 }
 
 func (l *Ledger) runTick() {
+	l.hasHandovers = l.hasHandovers && l.tickCount < faultTickCount
 	if l.tickCount++; l.tickCount >= l.periodEndTick {
 		l.periodFault, l.periodEndTick = l.drawFault(2), l.tickCount+1+l.random.IntN(80)
 		if record := *l.network.Registry.GetLedger(l.source.ID); record.Paused != (l.periodFault == faultPause) {

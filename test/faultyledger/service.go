@@ -14,10 +14,14 @@ import (
 
 var errConnectionEnded = ir.Errorf(ir.CodeUnavailable, "the connection has ended, and its transactions may become final")
 
+var errNotLeader = ir.Errorf(ir.CodeNotLeader, "the replica has handed over")
+
 // connection is one call of Submit or SubmitStream. It needs Ledger.mutex.
 type connection struct {
 	isEnded bool
-	unsent  []*hopgatev1.SubmitStreamResponse
+	// isDeposed is set on a stream that refuses new transactions, and still answers the admitted ones.
+	isDeposed bool
+	unsent    []*hopgatev1.SubmitStreamResponse
 }
 
 func (c *connection) end() { c.isEnded = true }
@@ -138,6 +142,13 @@ func (l *Ledger) receiveRequest(c *connection, request *hopgatev1.SubmitStreamRe
 	if c.isEnded {
 		return
 	}
+	if l.hasHandovers && l.random.IntN(4) == 0 {
+		l.handOver()
+	}
+	if c.isDeposed {
+		c.unsent = append(c.unsent, &hopgatev1.SubmitStreamResponse{Tag: request.Tag, Error: convertError(errNotLeader)})
+		return
+	}
 	l.submitTransaction(c, request.Transaction, func(answer ir.Response) {
 		response := &hopgatev1.SubmitStreamResponse{Tag: request.Tag, Error: convertError(answer.Err)}
 		if answer.Err == nil {
@@ -152,6 +163,8 @@ func (l *Ledger) receiveRequest(c *connection, request *hopgatev1.SubmitStreamRe
 func (l *Ledger) takeResponses(c *connection) (responses []*hopgatev1.SubmitStreamResponse, isEnded bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	responses, c.unsent = c.unsent, nil
+	if responses, c.unsent = c.unsent, nil; c.isDeposed {
+		return append(responses, &hopgatev1.SubmitStreamResponse{Error: convertError(errNotLeader)}), c.isEnded
+	}
 	return append(responses, &hopgatev1.SubmitStreamResponse{TimeMs: uint64(l.network.Now), RulesVersion: l.getRulesVersion()}), c.isEnded
 }

@@ -165,10 +165,13 @@ func (x *SubmitResponse) GetResults() []*OperationResult {
 type SubmitStreamRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Any number but 0. The response repeats it.
-	Tag           uint64 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
-	Transaction   []byte `protobuf:"bytes,2,opt,name=transaction,proto3" json:"transaction,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Tag         uint64 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
+	Transaction []byte `protobuf:"bytes,2,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	// If the replica stops leading, the stream continues while a transaction has no answer. Its heartbeats then have only
+	// the error not_leader. The client may send its next transactions to the new leader meanwhile.
+	OutlastsLeadership bool `protobuf:"varint,3,opt,name=outlasts_leadership,json=outlastsLeadership,proto3" json:"outlasts_leadership,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SubmitStreamRequest) Reset() {
@@ -213,6 +216,13 @@ func (x *SubmitStreamRequest) GetTransaction() []byte {
 		return x.Transaction
 	}
 	return nil
+}
+
+func (x *SubmitStreamRequest) GetOutlastsLeadership() bool {
+	if x != nil {
+		return x.OutlastsLeadership
+	}
+	return false
 }
 
 type SubmitStreamResponse struct {
@@ -4105,10 +4115,11 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\rSubmitRequest\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\fR\vtransaction\"G\n" +
 	"\x0eSubmitResponse\x125\n" +
-	"\aresults\x18\x01 \x03(\v2\x1b.hopgate.v1.OperationResultR\aresults\"I\n" +
+	"\aresults\x18\x01 \x03(\v2\x1b.hopgate.v1.OperationResultR\aresults\"z\n" +
 	"\x13SubmitStreamRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12 \n" +
-	"\vtransaction\x18\x02 \x01(\fR\vtransaction\"\xd7\x02\n" +
+	"\vtransaction\x18\x02 \x01(\fR\vtransaction\x12/\n" +
+	"\x13outlasts_leadership\x18\x03 \x01(\bR\x12outlastsLeadership\"\xd7\x02\n" +
 	"\x14SubmitStreamResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x1a\n" +
 	"\bresponse\x18\x02 \x01(\fR\bresponse\x12'\n" +
