@@ -2,9 +2,7 @@ package signature
 
 import (
 	"crypto/sha512"
-	"encoding/binary"
 	"fmt"
-	"math"
 	"math/big"
 	"math/rand/v2"
 	"slices"
@@ -104,29 +102,6 @@ func TestBatchEquationAgreesWithSingleVerificationOnEdgePoints(t *testing.T) {
 	}
 	if passesBatchEquation(addToResponse(honest, big.NewInt(1)), addToResponse(honest, big.NewInt(-1))) {
 		t.Error("two invalid signatures whose errors cancel pass together")
-	}
-}
-
-func TestProductSumAgreesWithBigIntegers(t *testing.T) {
-	toInteger := func(littleEndian []byte) *big.Int {
-		reversed := slices.Clone(littleEndian)
-		slices.Reverse(reversed)
-		return new(big.Int).SetBytes(reversed)
-	}
-	random := rand.New(rand.NewPCG(1, 1))
-	var sum productSum
-	var expected big.Int
-	for step := range 2000 {
-		var operands [weightSize + scalar.ScalarSize]byte
-		for offset := 0; offset < len(operands); offset += 8 { // Words of all ones give the longest carries.
-			binary.LittleEndian.PutUint64(operands[offset:], []uint64{0, 1, math.MaxUint64, math.MaxUint64, random.Uint64()}[random.IntN(5)])
-		}
-		weight, factor := operands[:weightSize], operands[weightSize:]
-		sum.addProduct([weightSize]byte(weight), [scalar.ScalarSize]byte(factor))
-		expected.Add(&expected, new(big.Int).Mul(toInteger(weight), toInteger(factor)))
-		if encoded, err := binary.Append(nil, binary.LittleEndian, sum); err != nil || toInteger(encoded).Cmp(&expected) != 0 {
-			t.Fatalf("the sum after step %d is %x (%v), expected %x", step, toInteger(encoded), err, &expected)
-		}
 	}
 }
 

@@ -1,7 +1,10 @@
 package signature
 
 import (
+	"crypto/sha512"
 	"sync"
+
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/signature/internal/comb"
@@ -86,4 +89,17 @@ func verifyPending(pending []pendingCheck) {
 	}
 	verifySingly(unsatisfied, -1)
 	verifyWithoutTables(withoutTable)
+}
+
+// computeChallenge returns k of check, reduced and in little-endian order.
+func computeChallenge(check *Check) (challenge [scalar.ScalarSize]byte) {
+	var input [96]byte
+	copy(input[:], check.Signature[:32])
+	copy(input[32:], check.Key[:])
+	copy(input[64:], check.Digest[:])
+	hash := sha512.Sum512(input[:])
+	var reduced scalar.Scalar
+	_, _ = reduced.SetBytesModOrderWide(hash[:]) // Both slices have the required size.
+	_ = reduced.ToBytes(challenge[:])
+	return challenge
 }

@@ -1,6 +1,7 @@
 package signature
 
 import (
+	"fmt"
 	"math/big"
 	"math/rand/v2"
 	"testing"
@@ -86,6 +87,42 @@ func BenchmarkVerifyCertificateWithTables(b *testing.B) {
 	pending, _ := verifier.lookUp([][]Check{checks}, make([]bool, len(checks)))
 	b.ReportAllocs()
 	for b.Loop() {
+		verifyPending(pending)
+	}
+}
+
+func BenchmarkVerifyWithoutTables(b *testing.B) {
+	for _, size := range []struct{ checkCount, keyCount int }{{4, 4}, {32, 32}, {200, 150}, {200, 20}} {
+		checks := make([]Check, size.checkCount)
+		for index := range checks {
+			key, digest := NewPrivateKey(Seed{byte(index % size.keyCount)}), ir.Hash{byte(index)}
+			checks[index] = Check{key.Public(), digest, key.Sign(digest)}
+		}
+		pending := listPending(checks)
+		b.Run(fmt.Sprint(size.checkCount, "_of_", size.keyCount, "_keys"), func(b *testing.B) {
+			for b.Loop() {
+				verifyWithoutTables(pending)
+			}
+		})
+	}
+}
+
+// Each call starts with cold CPU caches, as in a process that shares its core.
+func BenchmarkVerifyWithColdTables(b *testing.B) {
+	verifier, checks, evicting := NewVerifier(0), make([]Check, 64), make([]byte, 256<<20)
+	for index := range checks {
+		key := NewPrivateKey(Seed{byte(index)})
+		checks[index] = Check{key.Public(), ir.Hash{}, key.Sign(ir.Hash{})}
+		useKeyOften(verifier, checks[index].Key, maxTableUseCount)
+	}
+	pending, _ := verifier.lookUp([][]Check{checks}, make([]bool, len(checks)))
+	verifyPending(pending)
+	for b.Loop() {
+		b.StopTimer()
+		for offset := 0; offset < len(evicting); offset += 64 {
+			evicting[offset]++
+		}
+		b.StartTimer()
 		verifyPending(pending)
 	}
 }

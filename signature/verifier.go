@@ -41,11 +41,10 @@ func (c *Check) computeHash() ir.Hash {
 	return sha256.Sum256(input[:])
 }
 
-// expandedKey is a decompressed key. Each form with precomputed multiples is made at its first use.
+// expandedKey is a decompressed key. Its precomputed multiples are made at their first use.
 type expandedKey struct {
-	getSingle func() *ed25519.ExpandedPublicKey
-	getPoint  func() *curve.ExpandedEdwardsPoint
-	table     keyTable // guarded by Verifier.mutex
+	getExpanded func() *ed25519.ExpandedPublicKey
+	table       keyTable // guarded by Verifier.mutex
 }
 
 // pendingCheck is a check that is not in the cache, with a key that is a curve point.
@@ -194,17 +193,14 @@ func (v *Verifier) useKey(key ir.PublicKey) (expanded *expandedKey, getTable fun
 }
 
 func newExpandedKey(key ir.PublicKey) *expandedKey {
-	point, err := decompressPoint(new(curve.EdwardsPoint), key)
-	if err != nil {
+	// SetCompressedY accepts non-canonical encodings, as ZIP-215 requires.
+	if _, err := new(curve.EdwardsPoint).SetCompressedY((*curve.CompressedEdwardsY)(&key)); err != nil {
 		return nil
 	}
-	return &expandedKey{
-		getPoint: sync.OnceValue(func() *curve.ExpandedEdwardsPoint { return curve.NewExpandedEdwardsPoint(point) }),
-		getSingle: sync.OnceValue(func() *ed25519.ExpandedPublicKey {
-			single, _ := ed25519.NewExpandedPublicKey(key[:]) // key decompresses
-			return single
-		}),
-	}
+	return &expandedKey{getExpanded: sync.OnceValue(func() *ed25519.ExpandedPublicKey {
+		expanded, _ := ed25519.NewExpandedPublicKey(key[:]) // key decompresses
+		return expanded
+	})}
 }
 
 // IsStrongKey reports whether key is a curve point that is not of small order. Under ZIP-215 anyone

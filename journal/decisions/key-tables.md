@@ -55,3 +55,23 @@ On a real network of 14 ledgers at 3,000 messages/s for 45 s, f7becf8b and 2240f
 from 57 to 43, and the median RSS grew from 47 to 50 MiB. `BenchmarkReplay` has only 3 s of load, so it mostly measures the building of the tables.
 
 The batch equation stays for keys without a table: in a command that checks one proof, and beyond 256 busy keys.
+
+## The library's batch verifier
+
+Our own batch equation gave the signatures of one key a shared term, and searched a failed batch in parts. Keys that repeat now get tables, so it had 0.55% of the CPU of 12 ledgers, most of it during the start.
+`BenchmarkVerifyWithoutTables` ran alternately, three times, on a shared machine. Times are µs per call.
+
+| Signatures; keys | Our equation | curve25519-voi's, in parts of 512 | In parts of 64 |
+|---|---|---|---|
+| 4; 4 | 96; 97; 91 | 107; 99; 99 | 84; 89; 99 |
+| 32; 32 | 552; 556; 522 | 571; 607; 590 | 531; 579; 565 |
+| 200; 150 | 2,392; 2,839; 2,704 | 2,994; 3,266; 3,076 | 3,636; 3,573; 3,729 |
+| 200; 20 | 2,128; 1,845; 2,071 | 2,975; 3,126; 2,972 | 3,666; 3,104; 3,525 |
+
+The library takes 5 to 25% longer where keys seldom repeat, which is about 0.1% of all CPU. It replaces 170 lines of our own cryptography. One invalid signature without a table now has its whole part checked singly,
+at about 48 µs each. The worst case, a batch of only invalid signatures, is as before. A network in which a process uses over 256 keys was not measured.
+
+## Prefetch instructions
+
+The loop that touches the addends has 1.6% of all CPU. I expected `PREFETCHT0`, one round ahead, to hide that time. `BenchmarkVerifyWithColdTables` took 725, 739, 766, 786 and 700 µs with it, and 761, 731, 701, 779 and 740 without.
+The samples moved to the instruction itself, so the wait is probably for the page tables of the virtual machine. `experiments/replica-cpu/prefetch-instruction.patch` has it.
