@@ -13,6 +13,9 @@ import (
 // revisionRetryDelay follows a revision that a ledger announced but did not supply.
 const revisionRetryDelay = time.Second
 
+// newLeaderPeriod is how long an agent may need to read what a ledger has not published during a change of its leader.
+const newLeaderPeriod = 700 * time.Millisecond
+
 // Ledger is an agent's connection to one ledger. It is silent until it is used.
 type Ledger struct {
 	linkquery.Client
@@ -25,6 +28,8 @@ type Ledger struct {
 	confirmed  confirmation
 	roundTrip  balance.RoundTrip
 	isFetching bool
+	// newLeaderUntil is the monotonic time at which newLeaderPeriod ends.
+	newLeaderUntil time.Duration
 	// isInUse is set once the ledger is in Host.ledgers. Until then it is only a fallback source of revisions.
 	isInUse bool
 }
@@ -45,6 +50,7 @@ func (h *Host) openLedger(id ir.LedgerID) *Ledger {
 	replicas := h.Registry().GetValidators(id).Members
 	ledger := &Ledger{ID: id, host: h, connection: ledgerclient.New(h.Env, id, replicas)}
 	ledger.Client = linkquery.Client{Querier: confirmingQuerier{ledger}, OnRevision: ledger.observeRevision}
+	ledger.WatchLeader(func() { ledger.newLeaderUntil = h.Env.Elapsed() + newLeaderPeriod })
 	h.ledgersByID[id] = ledger
 	for _, replica := range replicas {
 		h.ledgersByReplica[replica] = ledger
@@ -65,6 +71,9 @@ func (l *Ledger) GetBlockTime() ir.Time { return ir.Time(l.GetTime().UnixMilli()
 
 // WatchLeader calls changed for each new leader or term.
 func (l *Ledger) WatchLeader(changed func()) { l.connection.WatchLeader(changed) }
+
+// HasNewLeader reports whether the leader changed so recently that every agent may be late with the ledger's batches.
+func (l *Ledger) HasNewLeader() bool { return l.host.Env.Elapsed() < l.newLeaderUntil }
 
 // Subscribe delivers the publications on topic until cancel is called, and caches their certificates.
 func (l *Ledger) Subscribe(topic statemachine.Topic, receive func(linkquery.Publication)) (cancel func()) {

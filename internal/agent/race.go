@@ -13,7 +13,7 @@ const (
 	// itemsPerRepeat items of the link, which bounds the share of items that futile takeovers submit twice.
 	itemsPerRepeat, minYieldCost, maxYieldCost = 16, 3, 12
 	// The tolerance is at least minTolerance, and at most maxExtraTolerance above twice the number of late items.
-	minTolerance, maxExtraTolerance = -12, 24
+	minTolerance, maxExtraTolerance = -6, 24
 
 	// MaxRaceScore is the number of races that an agent may lose in a row after it has long been first.
 	MaxRaceScore = 32

@@ -224,3 +224,18 @@ func TestRelayersConnectToAllSignersBeforeTheFirstBatch(t *testing.T) {
 		}
 	}
 }
+
+func TestStandbyLeavesTheBatchesOfALeaderChangeToThePrimary(t *testing.T) {
+	for offset := time.Duration(0); offset < 500*time.Millisecond; offset += 100 * time.Millisecond {
+		f := newFixture(t, committee.Name, 0)
+		f.measureRelay(2*time.Second + offset)
+		// The successor is busy, and the primary has more to read from it.
+		f.World.Crash(f.GetLeader(source))
+		for _, name := range f.listReplicas(source) {
+			f.World.SetLinkDelay(f.profile.GetRelayers()[0], name, 80*time.Millisecond)
+		}
+		if counts := f.measureRelay(2 * time.Second).submissionCounts; counts[f.profile.GetRelayers()[1]] > 0 {
+			t.Errorf("with an offset of %s the relayers submitted %v, expected nothing from the standby", offset, counts)
+		}
+	}
+}

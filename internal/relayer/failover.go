@@ -130,7 +130,7 @@ func (l *link) updateLateness(advancedCount uint64, polled poll) {
 func (l *link) takeOverIfLate(polled poll) {
 	stalledSince := polled.sentAt - l.host.ScaleTakeoverDelay(max(l.stallTimeout, minStallTimeout))
 	switch {
-	case l.isActive || !l.isServed() || l.race.LateCount == 0:
+	case l.isActive || !l.isServed() || l.race.LateCount == 0 || l.sender.ledger.HasNewLeader():
 		return
 	case l.race.IsTooLate(l.host):
 		l.takeOver(causeLate)
@@ -154,10 +154,10 @@ func (l *link) returnIfDue() {
 func (l *link) setRank(rank int) {
 	l.rank = rank
 	switch {
-	case !l.isServed() || rank > 0 && (l.first >= l.next || l.profile.GetRelayers()[0] == l.host.Env.Name()):
+	case !l.isServed() || rank > 0 && l.first >= l.next:
 		l.setActive(false)
-	case rank > 0: // A delegation also ends when the primary stalls, so the standby stays until it loses.
-		l.race.Score = min(l.race.Score, returnScore)
+	case rank > 0: // The other relayer may need time to start, or be stalled, so this one stays until it loses a race.
+		l.race.Score, l.isScoring = 0, false
 	case !l.isActive || l.isTentative:
 		l.takeOver(causeRank)
 	}

@@ -337,6 +337,7 @@ func (l *proposerLink) updateRole(statuses []optimistic.Status, sentAt time.Dura
 			l.race.RecordYield()
 			l.setActive(false)
 		}
+	case l.sender.HasNewLeader():
 	case rank == 1 && l.race.IsTooLate(l.host):
 		l.takeOver("late")
 	case isStalled:
