@@ -239,3 +239,28 @@ func TestStandbyLeavesTheBatchesOfALeaderChangeToThePrimary(t *testing.T) {
 		}
 	}
 }
+
+func TestStandbyTakesOverABacklogThatDoesNotShrink(t *testing.T) {
+	t.Parallel()
+	f := newSilentFixture(t, committee.Name, 0, 0)
+	primary, members := f.profile.GetRelayers()[0], f.listReplicas(destination)
+	f.send(time.Second)
+	f.World.Partition(members[:1], members[1:2], members[2:3], members[3:])
+	f.send(8 * time.Second)
+	var nextDeliveryAt time.Duration
+	f.World.Filter = func(from, _ string, frame []byte) bool {
+		if from != primary || !isDelivery(frame) {
+			return true
+		}
+		isDue := f.World.Elapsed() >= nextDeliveryAt
+		if isDue {
+			nextDeliveryAt = f.World.Elapsed() + 2*sendInterval
+		}
+		return isDue
+	}
+	f.World.Heal()
+	f.waitUntil(5*time.Second, "the destination has a leader", func() bool { return f.GetGateway(destination) != nil })
+	if counts := f.measureRelay(7 * time.Second).submissionCounts; counts[f.profile.GetRelayers()[1]] == 0 {
+		t.Errorf("the relayers submitted %v, expected batches of the standby", counts)
+	}
+}

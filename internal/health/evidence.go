@@ -84,7 +84,7 @@ func (d *diagnosis) diagnoseEvidence(receiver *registry.Ledger) (findings []Find
 }
 
 // getRacingRate returns the batches per second that submitter can lose to the other relayers of its links into receiver.
-// A link's primary and standby both deliver for a minute after repeated takeovers, and a link has a batch per block.
+// A link's primary and standby both deliver while each is often the faster, and a link has a batch per block.
 func (d *diagnosis) getRacingRate(submitter probe.Submitter, receiver *registry.Ledger) (rate float64) {
 	for _, sender := range d.Registry.Records().Ledgers {
 		for _, profile := range d.Registry.GetOutbound(sender.ID) {

@@ -13,8 +13,9 @@ import (
 const (
 	// claimAllowance is added to a challenge window, which starts only when the receiver has the batch's claim.
 	claimAllowance = 100 * time.Millisecond
-	// A link that admits none of its late batches for the stall timeout is taken over whatever the tolerance.
-	minStallTimeout, maxStallTimeout = 900 * time.Millisecond, 8 * time.Second
+	// Whatever the race tolerates, a late link is taken over after stallTimeout without an admitted batch, or after
+	// lagTimeout without catching up.
+	stallTimeout, lagTimeout = 900 * time.Millisecond, 4500 * time.Millisecond
 	// returnScore is the score with which a primary starts to race again.
 	returnScore = 8
 	// standbyHandicap delays a standby's batches for handicapPeriod after a race, so that an equally fast primary wins.
@@ -31,6 +32,7 @@ type takeoverCause string
 const (
 	causeLate    takeoverCause = "late"
 	causeStalled takeoverCause = "stalled"
+	causeLagging takeoverCause = "lagging"
 	causeReturn  takeoverCause = "return"
 	causeRank    takeoverCause = "rank"
 )
@@ -40,8 +42,12 @@ type failover struct {
 	history outboxHistory
 	race    agent.Race
 	// isLatenessExpected makes the next poll tolerate the late batches that it finds.
-	isLatenessExpected       bool
-	advancedAt, stallTimeout time.Duration
+	isLatenessExpected bool
+	// isStallExpected is set from a futile takeover of a stalled link until it is on time. Its batches may each take seconds.
+	isStallExpected bool
+	// lowestLateCount is the least number of late batches since the last yield, first reached at caughtUpAt.
+	lowestLateCount        int
+	advancedAt, caughtUpAt time.Duration
 
 	cause       takeoverCause
 	activatedAt time.Duration
@@ -121,21 +127,27 @@ func (l *link) updateLateness(advancedCount uint64, polled poll) {
 	if advancedCount > 0 || l.isLatenessExpected {
 		l.advancedAt = l.host.Env.Elapsed()
 	}
-	if l.isLatenessExpected = false; l.race.LateCount == 0 {
-		l.stallTimeout = minStallTimeout
+	if l.race.LateCount == 0 || l.race.LateCount < l.lowestLateCount || l.isLatenessExpected {
+		l.lowestLateCount, l.caughtUpAt = l.race.LateCount, l.host.Env.Elapsed()
 	}
+	l.isLatenessExpected, l.isStallExpected = false, l.isStallExpected && l.race.LateCount > 0
 }
 
 // takeOverIfLate activates a passive relayer whose poll has found too many late batches.
 func (l *link) takeOverIfLate(polled poll) {
-	stalledSince := polled.sentAt - l.host.ScaleTakeoverDelay(max(l.stallTimeout, minStallTimeout))
+	isOverdue := func(improvedAt, timeout time.Duration) bool {
+		since := polled.sentAt - l.host.ScaleTakeoverDelay(timeout)
+		return improvedAt <= since && l.countLateBatches(since) > 0
+	}
 	switch {
 	case l.isActive || !l.isServed() || l.race.LateCount == 0 || l.sender.ledger.HasNewLeader():
 		return
 	case l.race.IsTooLate(l.host):
 		l.takeOver(causeLate)
-	case l.advancedAt <= stalledSince && l.countLateBatches(stalledSince) > 0:
+	case !l.isStallExpected && isOverdue(l.advancedAt, stallTimeout):
 		l.takeOver(causeStalled)
+	case isOverdue(l.caughtUpAt, lagTimeout):
+		l.takeOver(causeLagging)
 	default:
 		return
 	}
@@ -168,7 +180,7 @@ func (l *link) takeOver(cause takeoverCause) {
 	l.host.Env.Logger().Info("taking over a link", "link", l.host.Registry().FormatLink(l.id), "cause", cause,
 		"sequence", l.base, "late_batches", l.race.LateCount)
 	l.cause, l.race.Score, l.activatedAt = cause, returnScore, l.host.Env.Elapsed()
-	if l.isTentative = cause == causeLate || cause == causeStalled; l.isTentative {
+	if l.isTentative = cause != causeReturn && cause != causeRank; l.isTentative {
 		l.race.Score = 0
 	}
 	l.window = min(l.window, lossWindow)
@@ -179,9 +191,9 @@ func (l *link) yield() {
 	now := l.host.Env.Elapsed()
 	l.host.Env.Logger().Info("yielding a link to the faster relayer", "link", l.host.Registry().FormatLink(l.id),
 		"active_ms", (now - l.activatedAt).Milliseconds(), "late_batches", l.race.LateCount)
-	if l.race.RecordYield(); l.cause == causeStalled && l.race.LateCount > 0 {
-		l.stallTimeout = min(2*max(l.stallTimeout, minStallTimeout), maxStallTimeout)
-	}
+	l.race.RecordYield()
+	l.isStallExpected = l.isStallExpected || l.cause == causeStalled && l.race.LateCount > 0
+	l.lowestLateCount, l.caughtUpAt = l.race.LateCount, now
 	if now-l.activatedAt >= maxReturnDelay {
 		l.returnDelay = 0
 	}

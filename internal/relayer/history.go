@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// historyMargin is how much longer than a link's delivery delay its history is. It exceeds every stall timeout.
-const historyMargin = 5 * maxStallTimeout
+// historyMargin is how much longer than a link's delivery delay its history is. It exceeds a scaled lagTimeout.
+const historyMargin = 5 * lagTimeout
 
 // outboxSample is the end of an outbox at the monotonic time at which a listing arrived.
 type outboxSample struct {
