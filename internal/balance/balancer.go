@@ -20,7 +20,8 @@ const (
 	// moves would follow the noise. For a holder that is severely late, maxSeverePressure applies.
 	maxClearPressure, maxSeverePressure = 0.6, 0.8
 	// For takeoverDuration, a new holder opens connections and clears the backlog of the move, which may fill its machine.
-	takeoverDuration = 2500 * time.Millisecond
+	// For settlingDuration more, it moves for its CPU only to a target below maxClearPressure.
+	takeoverDuration, settlingDuration = 2500 * time.Millisecond, 7500 * time.Millisecond
 	// maxObservationGap bounds the time that one observation counts for.
 	maxObservationGap = time.Second
 	// A role makes freeMoveCount moves without delay, and then one per moveInterval. That bounds the harm of load
@@ -85,10 +86,13 @@ func (b *Balancer) Decide(holder *Report, candidates []Candidate, now time.Durat
 		recent.WorkDelay = max(recent.WorkDelay, MinLateDelay)
 	}
 	id, cause := ChooseTarget(&recent, candidates, random)
-	// A move of a busy holder gains too little if that is on time, or has only just moved.
-	if cause == CauseBusy && (!recent.IsLate() || b.takeoverEnd > 0 && now < b.takeoverEnd+moveInterval) ||
-		cause != CauseSlow && now < b.takeoverEnd {
-		cause = CauseNone
+	var target *Candidate
+	if cause != CauseNone {
+		target = &candidates[slices.IndexFunc(candidates, func(c Candidate) bool { return c.ID == id })]
+		// A move of a busy holder that is on time would delay more messages than its machine does.
+		if cause == CauseBusy && !recent.IsLate() || b.isSettling(cause, target, now) {
+			cause = CauseNone
+		}
 	}
 	if cause != CauseNone && b.anyCause.duration == 0 {
 		b.spreadFraction = random.Float64()
@@ -105,7 +109,7 @@ func (b *Balancer) Decide(holder *Report, candidates []Candidate, now time.Durat
 		b.lateness.observedAt += (now - b.lateness.observedAt) / 2
 	}
 	isLate := b.lateness.addObservation(holder.IsLate() && now >= b.takeoverEnd, minLatePersistence+time.Duration(b.spreadFraction*float64(lateSpread)), now) &&
-		b.anyCause.duration >= minLateCausePersistence && isClearGain(holder, cause, id, candidates)
+		b.anyCause.duration >= minLateCausePersistence && isClearGain(holder, cause, target)
 	// A disk or a link that has stopped the holder does not recover like a machine that was busy for a moment.
 	isSlow = isSlow || holder.IsSeverelyLate() && cause == CauseSlow && b.slowCause.duration >= minLateCausePersistence && now >= b.takeoverEnd
 	// A holder that is on time leaves one of the free moves, so that the role can still leave a slow machine.
@@ -116,13 +120,21 @@ func (b *Balancer) Decide(holder *Report, candidates []Candidate, now time.Durat
 	return 0, CauseNone
 }
 
-// isClearGain reports whether a move for cause to the candidate with id needs no long observation.
-func isClearGain(holder *Report, cause Cause, id int, candidates []Candidate) bool {
-	maxPressure := maxClearPressure
-	if holder.IsSeverelyLate() {
-		maxPressure = maxSeverePressure
+// isClearGain reports whether a move for cause to target needs no long observation.
+func isClearGain(holder *Report, cause Cause, target *Candidate) bool {
+	return cause == CauseSlow || cause == CauseStolen || cause == CauseSaturated && (target.getCurrentPressure() < maxClearPressure ||
+		holder.IsSeverelyLate() && target.getCurrentPressure() < maxSeverePressure && target.getExpectedPressure() < saturatedPressure)
+}
+
+// isSettling reports whether a move for cause to target would come too soon after the last one.
+func (b *Balancer) isSettling(cause Cause, target *Candidate, now time.Duration) bool {
+	switch {
+	case cause == CauseSlow || b.takeoverEnd == 0:
+		return false
+	case cause == CauseBusy:
+		return now < b.takeoverEnd+moveInterval
+	case target.getCurrentPressure() >= maxClearPressure:
+		return now < b.takeoverEnd+settlingDuration
 	}
-	return cause == CauseSlow || cause == CauseStolen || cause == CauseSaturated && slices.ContainsFunc(candidates, func(c Candidate) bool {
-		return c.ID == id && c.getCurrentPressure() < maxPressure
-	})
+	return now < b.takeoverEnd
 }

@@ -312,6 +312,24 @@ func TestNewHolderStaysWhileItsTakeoverFillsItsMachine(t *testing.T) {
 	}
 }
 
+// The loads are those of a hub on 16 machines of two cores, which moved four times in 7 s to machines as full.
+func TestWaitsForTheCPUAreNoSlowDiskOrNetwork(t *testing.T) {
+	for _, test := range []struct {
+		runQueueRatio            float64
+		networkDelay, localDelay time.Duration
+		isSlow                   bool
+	}{{8.5, 10, 174, false}, {7.4, 12, 345, false}, {7, 67, 157, false}, {5.5, 40, 87, false}, {4, 100, 10, true}, {4, 5, 400, true}} {
+		holder := Report{
+			Load:         actor.Load{Cores: 2, Utilization: 0.88, OwnCores: 0.3, RunQueueRatio: test.runQueueRatio},
+			NetworkDelay: test.networkDelay * time.Millisecond, LocalDelay: test.localDelay * time.Millisecond,
+		}
+		candidate := Candidate{Report: Report{Load: actor.Load{Cores: 2, Utilization: 0.69}, NetworkDelay: 3 * time.Millisecond}, Cost: 0.4}
+		if _, cause := ChooseTarget(&holder, []Candidate{candidate}, rand.New(rand.NewPCG(1, 0))); (cause == CauseSlow) != test.isSlow {
+			t.Errorf("%+v: the cause is %q", test, cause)
+		}
+	}
+}
+
 func TestStandbyHoldsARoleWhileThePrimaryHasStolenTime(t *testing.T) {
 	var delegator Delegator
 	var sampler Sampler

@@ -10,8 +10,8 @@ import (
 const (
 	historyInterval, historyLength = time.Second, 60
 	// The usual load is the lower quartile of the intervals with at least minWorkFraction of the present work, if there
-	// are minSampleCount.
-	minWorkFraction, minSampleCount = 0.8, 3
+	// are minSampleCount. The load of an interval with less work is scaled up in proportion.
+	minWorkFraction, minSampleCount = 0.5, 3
 )
 
 type historySample struct{ workRate, utilization, ownCores float64 }
@@ -52,7 +52,8 @@ func (h *History) findUsualSample(workRate float64) historySample {
 	var utilizations, ownCores []float64
 	for _, sample := range h.samples {
 		if sample.workRate > 0 && sample.workRate >= minWorkFraction*workRate {
-			utilizations, ownCores = append(utilizations, sample.utilization), append(ownCores, sample.ownCores)
+			scale := max(workRate/sample.workRate, 1)
+			utilizations, ownCores = append(utilizations, scale*sample.utilization), append(ownCores, scale*sample.ownCores)
 		}
 	}
 	if len(utilizations) < minSampleCount {

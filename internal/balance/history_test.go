@@ -48,3 +48,19 @@ func TestLateHubLeavesAHostThatSlowsDownAndNotItsOwnLoad(t *testing.T) {
 		}
 	}
 }
+
+func TestUsualLoadFollowsGrowingWork(t *testing.T) {
+	var history History
+	var utilization float64
+	for second := range time.Duration(20) {
+		load, work := actor.Load{Cores: 1, Utilization: 0.45}, 100
+		if second >= 16 {
+			load.Utilization, work = 0.85, 130
+		}
+		history.AddWork(work)
+		utilization, _ = history.AddLoad(load, (second+1)*time.Second)
+	}
+	if utilization < 0.58 || utilization > 0.59 {
+		t.Errorf("the usual utilization is %.3f, expected 0.585", utilization)
+	}
+}

@@ -20,8 +20,9 @@ const (
 	// events from busyLoopFraction.
 	busyPressure, busyRunQueueRatio, busyLoopFraction = 0.5, 0.25, 0.5
 	saturatedPressure                                 = 0.9
-	// A move must leave the pressure of its target pressureMargin below that of its source before the move.
-	pressureMargin = 0.1
+	// A move must leave the pressure of its target pressureMargin below that of its source before the move, or
+	// busyMargin if that is only busy.
+	pressureMargin, busyMargin = 0.1, 0.15
 	// The only process of a host causes all of its load if it has maxSoleOwnFraction of the time that is not stolen. A
 	// saturated machine's own frames cost it up to maxOwnStolenFraction.
 	maxSoleOwnFraction, maxOwnStolenFraction = 0.35, 0.35
@@ -30,6 +31,10 @@ const (
 	overheadFactor, maxOverheadCores = 2.5, 0.5
 	// From minExcessUtilization on, a late holder's host has slowed down or has other work.
 	minExcessUtilization = 0.15
+	// Waits for the CPU lengthen a holder's delays by up to this much per unit of Report.RunQueueRatio. That part is left
+	// to the rules for the CPU, which ask whether the target has room.
+	localDelayPerRunQueueRatio, networkDelayPerRunQueueRatio = 40 * time.Millisecond, 10 * time.Millisecond
+	maxExplainingRunQueueRatio                               = 12
 	// saturationDelay is the local delay that a saturated CPU explains.
 	saturationDelay = 800 * time.Millisecond
 	// A role that costs minHeavyCost cores takes the best target. It needs all the room, and few others compete for that.
@@ -97,13 +102,21 @@ func (r *Report) getUsualPressure() float64 {
 
 func (r *Report) getExpectedLocalDelay() time.Duration { return max(r.LocalDelay, r.MeanLocalDelay) }
 
-// isOutpacedBy reports whether other is much faster than this process would be with localDelay.
-func (r *Report) isOutpacedBy(other *Report, localDelay time.Duration) bool {
-	return r.NetworkDelay > 2*other.NetworkDelay+NetworkTolerance || localDelay > 4*other.getExpectedLocalDelay()+localTolerance
+// isOutpacedBy reports whether other is much faster than a process with networkDelay and localDelay.
+func isOutpacedBy(other *Report, networkDelay, localDelay time.Duration) bool {
+	return networkDelay > 2*other.NetworkDelay+NetworkTolerance || localDelay > 4*other.getExpectedLocalDelay()+localTolerance
+}
+
+// scaleByRunQueue returns the delay that the waits of a holder on a busy machine explain.
+func (r *Report) scaleByRunQueue(delayPerRatio time.Duration) time.Duration {
+	if r.Cores == 0 || r.getPressure(r.Utilization, 0) < busyPressure {
+		return 0
+	}
+	return time.Duration(min(r.RunQueueRatio, maxExplainingRunQueueRatio) * float64(delayPerRatio))
 }
 
 func (r *Report) mayBeSlowerThan(other *Report) bool {
-	return r.isOutpacedBy(other, r.getExpectedLocalDelay())
+	return isOutpacedBy(other, r.NetworkDelay, r.getExpectedLocalDelay())
 }
 
 func (r *Report) getExpectedStolenFraction() float64 {
@@ -165,7 +178,7 @@ func (r *Report) judgeCPU() (cause Cause, maxPressure float64) {
 		return CauseSaturated, pressure - min(pressureMargin, 2*(1-r.getPressure(r.MeanUtilization, 0)))
 	}
 	if pressure := r.getPressure(min(r.Utilization, r.MeanUtilization), 0); pressure >= busyPressure {
-		return CauseBusy, pressure - pressureMargin
+		return CauseBusy, pressure - busyMargin
 	}
 	return CauseNone, 0
 }
@@ -191,12 +204,12 @@ func ChooseTarget(holder *Report, candidates []Candidate, random Random) (id int
 		}
 		gain := maxPressure - candidate.getExpectedPressure()
 		// The delays of a saturated holder would follow it to a machine that it saturates too.
-		localDelay := holder.LocalDelay
+		localDelay := holder.LocalDelay - holder.scaleByRunQueue(localDelayPerRunQueueRatio)
 		if cpuCause == CauseSaturated && candidate.getExpectedPressure() >= saturatedPressure {
-			localDelay -= saturationDelay
+			localDelay = min(localDelay, holder.LocalDelay-saturationDelay)
 		}
 		switch freeFraction := 1 - candidate.getExpectedPressure(); {
-		case holder.isOutpacedBy(&candidate.Report, localDelay):
+		case isOutpacedBy(&candidate.Report, holder.NetworkDelay-holder.scaleByRunQueue(networkDelayPerRunQueueRatio), localDelay):
 			if reason, gain = CauseSlow, max(freeFraction, minWeight); candidate.mayHaveMoreStolenTimeThan(holder) {
 				gain = minWeight
 			}

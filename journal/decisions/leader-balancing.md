@@ -113,3 +113,9 @@ In a run with faults, a hub's new leader twice moved again within 2 s, because t
 Both successors were on shared machines, while a follower with its own machine was idler. That was my mistake: I had counted a follower's extra CPU time as a slow host, but the idlest followers forward the appends. That factor is gone, and a role as large as a hub's takes the best target instead of a random one.
 
 A hub's leader whose disk stalled decided after 1.5 s, when its blocks were 1.2 s late. From 250 ms of lateness on, two ticks with a slow disk or link now suffice, and the handover starts in the same tick.
+
+On 16 × 2 cores a hub moved four times in 7 s, each time for a "slow disk, network or process", and never caught up. Its delays of 40 to 345 ms were waits for a core, at run-queue ratios of 5.5 to 8.5.
+That cause does not ask whether the target has room, so the part that the run queue explains no longer counts (`TestWaitsForTheCPUAreNoSlowDiskOrNetwork`).
+A margin of 15 points for a busy machine, instead of 10, lowers the model's moves under a fluctuating load from 37 to 28, as the mean of 40 seeds, at the same load of the hub's machine.
+
+On 64 × 1 the history found no excess for two hubs at 85 and 94%, and they stayed for about 5 s. The probable cause is that their work was still growing, so that only the slow seconds had 80% of it. Seconds with at least half of the work now count, scaled in proportion.
