@@ -35,6 +35,11 @@ func (r *Replica) startWitnessPoll() {
 	p.witnesses.SendQueries()
 }
 
+// RecordNeighbourLeader is witness.Poll.RecordLeader on a leader.
+func (r *Replica) RecordNeighbourLeader(ledger ir.LedgerID, name string) {
+	r.env.RunEvent(func() { r.proposer.witnesses.RecordLeader(ledger, name) })
+}
+
 // receiveWitnessFrame handles a frame for which clientwire.IsWitnessFrame is true.
 func (r *Replica) receiveWitnessFrame(from string, frame []byte) error {
 	machine, ok := r.machine.(statemachine.Witnessed)

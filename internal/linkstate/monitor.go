@@ -33,6 +33,8 @@ type Replica interface {
 	GetMedianUtilization() float64
 	// ExchangeTickLevels takes the level of ticks that the neighbours ask of a leader, and returns the one that it asks.
 	ExchangeTickLevels(receiverLevel int) (senderLevel int)
+	// RecordNeighbourLeader tells a leader that the replica called name has begun to send the heartbeats of ledger.
+	RecordNeighbourLeader(ledger ir.LedgerID, name string)
 	// Inspect calls visit with the machine, which is a Gateway, or with nil.
 	Inspect(visit func(machine statemachine.Machine)) (isComplete bool)
 	// Include adds a leader's own transaction to its next block, and reports whether it could.

@@ -33,6 +33,7 @@ type fixture struct {
 
 func (*fixture) Start()                                                 {}
 func (*fixture) Receive(string, []byte)                                 {}
+func (*fixture) RecordNeighbourLeader(ir.LedgerID, string)              {}
 func (*fixture) Disconnect(string)                                      {}
 func (*fixture) GetLeadership() (string, bool)                          { return "", true }
 func (*fixture) GetTime() ir.Time                                       { return 1000 }

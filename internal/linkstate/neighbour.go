@@ -158,6 +158,7 @@ func (s *session) receiveHeartbeat(from string, frame []byte, isDirect bool) err
 	}
 	if isNewSession {
 		s.sendHeartbeat(peer, 0)
+		s.monitor.RecordNeighbourLeader(peer.ledger, from)
 	}
 	return err
 }

@@ -1,7 +1,6 @@
 package virtualnet_test
 
 import (
-	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -9,22 +8,36 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
-func TestNewLeaderConnectsOnlyToItsNeighboursLeaders(t *testing.T) {
-	n := startLine(t, "protocol: light_client")
-	n.World.RunFor(time.Minute) // The poll of the witnesses that follows a start ends.
-	neighbours := slices.Concat(n.listReplicas(alpha), n.listReplicas(gamma))
-	expected, previousLeader := []string{n.GetLeader(alpha), n.GetLeader(gamma)}, n.GetLeader(beta)
-	handshakeCounts := map[string]int{}
-	n.World.Filter = func(from, to string, _ []byte) bool {
-		if slices.Contains(n.listReplicas(beta), from) && slices.Contains(neighbours, to) && !n.World.IsConnected(from, to) {
-			handshakeCounts[to]++
-		}
-		return true
-	}
-	n.World.Crash(previousLeader)
-	n.requireStableFaults("", 10*time.Second)
-	if !maps.Equal(handshakeCounts, map[string]int{expected[0]: 1, expected[1]: 1}) {
-		t.Errorf("the new leader made the handshakes %v, expected one with each of %q", handshakeCounts, expected)
+func TestNewLeaderConnectsOnlyToItsNeighboursLeadersAndFirstReplicas(t *testing.T) {
+	for name, delay := range map[string]time.Duration{"while the witnesses are polled": 5 * time.Second, "afterwards": time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			n := startLine(t, "protocol: light_client")
+			for _, replica := range n.listReplicas(gamma)[:2] { // The third then leads.
+				n.World.Crash(replica)
+				n.World.RunFor(time.Second)
+				n.Start(replica)
+				n.World.RunFor(2 * time.Second)
+			}
+			n.World.RunFor(delay)
+			neighbours, members := slices.Concat(n.listReplicas(alpha), n.listReplicas(gamma)), n.listReplicas(beta)
+			previousLeader := n.GetLeader(beta)
+			var handshakes []string
+			n.World.Filter = func(from, to string, _ []byte) bool {
+				if slices.Contains(neighbours, from) {
+					from, to = to, from
+				}
+				if slices.Contains(members, from) && from != previousLeader && slices.Contains(neighbours, to) && !n.World.IsConnected(from, to) {
+					handshakes = append(handshakes, from+" "+to)
+				}
+				return true
+			}
+			n.World.Crash(previousLeader)
+			n.requireStableFaults("", 10*time.Second)
+			slices.Sort(handshakes)
+			if leader := n.GetLeader(beta); !slices.Equal(handshakes, []string{leader + " alpha-r1", leader + " gamma-r1", leader + " gamma-r3"}) {
+				t.Errorf("the handshakes are %q, expected one of %s with each of alpha-r1, gamma-r1 and gamma-r3", handshakes, leader)
+			}
+		})
 	}
 }
 

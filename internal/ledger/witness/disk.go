@@ -110,11 +110,10 @@ func (w *Disk) answerQueries(queries map[string]receivedQuery) {
 	for _, from := range slices.Sorted(maps.Keys(queries)) {
 		w.poll.answerQuery(queries[from].route, queries[from].encoded)
 	}
-	frame := clientwire.WitnessFrame{Kind: clientwire.KindWitnessQuery, Items: [][]byte{ownQuery}}.Encode()
+	frame := encodeQueryFrame(ownQuery)
 	for _, witness := range w.poll.witnesses {
 		for _, name := range witness.Replicas {
-			w.parts.Env.Send(name, frame)
-			witness.isConnected[name] = true
+			w.poll.sendQuery(witness, name, frame)
 		}
 	}
 }

@@ -3,7 +3,6 @@ package witness
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 	"time"
 
@@ -205,6 +204,50 @@ func (p *Poll) isChecked(witness *polledWitness) bool {
 	return witness.isComplete || p.wait == nil && witness.isConfirmed && p.parts.Env.Elapsed() < p.transitEnd
 }
 
+// isPolling reports whether a leader asks its witnesses even after their check.
+func (p *Poll) isPolling() bool {
+	return p.isPollingDeliveries() || p.parts.Clock.HasRefusedForwardStep()
+}
+
+func (p *Poll) needsQuery(witness *polledWitness) bool {
+	return witness.pendingCount == 0 && (!p.isChecked(witness) || p.isPolling())
+}
+
+// selectReplicas returns the replicas of witness that get the query of this round.
+func (p *Poll) selectReplicas(witness *polledWitness) []string {
+	switch replicas := witness.Replicas; {
+	case p.wait != nil || len(replicas) == 0:
+		return replicas
+	case !p.isPolling():
+		return replicas[(p.roundCount-1)%len(replicas):][:1]
+	case witness.responder != "":
+		return []string{witness.responder}
+	case witness.report == nil && p.parts.Env.Elapsed()-witness.lastDirectAt < longWitnessInterval && !p.parts.Clock.HasRefusedForwardStep():
+		return replicas[:1] // Each replica costs a new leader a handshake, and RecordLeader is about to name the right one.
+	default:
+		return replicas
+	}
+}
+
+func encodeQueryFrame(query []byte) []byte {
+	return clientwire.WitnessFrame{Kind: clientwire.KindWitnessQuery, Items: [][]byte{query}}.Encode()
+}
+
+func (p *Poll) sendQuery(witness *polledWitness, name string, frame []byte) {
+	p.parts.Env.Send(name, frame)
+	witness.isConnected[name] = true
+}
+
+// RecordLeader asks the replica called name, which has turned out to lead ledger, so that no round must search for it.
+func (p *Poll) RecordLeader(ledger ir.LedgerID, name string) {
+	if p == nil {
+		return
+	}
+	if witness := p.findWitness(ledger); witness != nil && witness.responder != name && p.needsQuery(witness) {
+		p.sendQuery(witness, name, encodeQueryFrame(p.machine.EncodeWitnessQuery()))
+	}
+}
+
 // SendQueries asks the witnesses, and repeats that for as long as necessary.
 func (p *Poll) SendQueries() {
 	query := p.machine.EncodeWitnessQuery()
@@ -212,22 +255,18 @@ func (p *Poll) SendQueries() {
 	p.offerStoredAnswers()
 	p.handleAnswer(p.witnesses[0], &witnessReport{}, p.machine.AnswerWitnessQuery(query))
 	p.roundCount++
-	frame := clientwire.WitnessFrame{Kind: clientwire.KindWitnessQuery, Items: [][]byte{query}}.Encode()
-	isWaiting, isPolling, isComplete := p.wait != nil, p.isPollingDeliveries() || p.parts.Clock.HasRefusedForwardStep(), true
+	frame := encodeQueryFrame(query)
+	isWaiting, isPolling, isComplete := p.wait != nil, p.isPolling(), true
 	for _, witness := range p.witnesses {
 		isComplete = isComplete && witness.isComplete
 		if witness.isComplete && !isPolling {
 			p.releaseConnections(witness, witness.responder) // The leaders' heartbeats use that connection too.
 		}
-		if witness.pendingCount > 0 || p.isChecked(witness) && !isPolling {
+		if !p.needsQuery(witness) {
 			continue
 		}
-		for index, name := range witness.Replicas {
-			if isWaiting || isPolling && cmp.Or(witness.responder, name) == name ||
-				!isPolling && index == (p.roundCount-1)%len(witness.Replicas) {
-				p.parts.Env.Send(name, frame)
-				witness.isConnected[name] = true
-			}
+		for _, name := range p.selectReplicas(witness) {
+			p.sendQuery(witness, name, frame)
 		}
 		p.sendProxiedQueries(witness, frame)
 		witness.responder = ""
