@@ -94,3 +94,5 @@ func ReadHint(reader *wire.Reader, ledger ir.LedgerID) Hint {
 func GetCost(payloadSize int) float64 { return 1 + float64(payloadSize)/1024 }
 
 func toSeconds(duration ir.Duration) float64 { return float64(duration) / float64(ir.Second) }
+
+func toDuration(seconds float64) ir.Duration { return ir.Duration(seconds * float64(ir.Second)) }

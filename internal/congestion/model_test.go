@@ -68,13 +68,15 @@ type modelSource struct {
 	reach   ir.Duration
 	clients []*modelClient
 	table   Table
+	changes []Change
 }
 
 type modelEntry struct {
-	admittedAt, arrivesAt ir.Time
-	cost                  float64
-	source                *modelSource
-	client                *modelClient
+	arrivesAt ir.Time
+	// heldTime is the seconds for which a producer has held the entry.
+	cost, heldTime float64
+	source         *modelSource
+	client         *modelClient
 }
 
 // modelServer is a FIFO resource. Each of its queues reports its delay, with an error of its own.
@@ -107,6 +109,8 @@ type model struct {
 	sources  []*modelSource
 	servers  []*modelServer
 	services []modelService
+	// hasNoLimits withholds all hints.
+	hasNoLimits bool
 
 	inTransit map[ir.Time][]modelEntry
 	hints     map[ir.Time][]Hint
@@ -164,12 +168,12 @@ func (m *model) run(duration ir.Duration) {
 	for now := modelStart; now < modelStart.Add(duration); now = now.Add(modelStep) {
 		for _, source := range m.sources {
 			for _, hint := range m.hints[now] {
-				if slices.ContainsFunc(source.clients, func(c *modelClient) bool { return c.fractions[hint.Queue] > 0 }) {
+				if !m.hasNoLimits && slices.ContainsFunc(source.clients, func(c *modelClient) bool { return c.fractions[hint.Queue] > 0 }) {
 					source.table.SetHints(hint.Ledger, slices.DeleteFunc([]Hint{hint}, func(h Hint) bool { return h.Delay < MinDelay }), now)
 				}
 			}
 			if now%250 == 0 {
-				source.table.Advance(now)
+				source.changes = append(source.changes, source.table.Advance(now)...)
 			}
 			for _, client := range source.clients {
 				m.submitTransaction(source, client, now)
@@ -211,10 +215,12 @@ func (m *model) submitTransaction(source *modelSource, client *modelClient, now 
 		client.refused = append(client.refused, point{now, cost})
 		return
 	}
-	source.table.RecordAdmission(cost, now)
 	source.table.Charge(client.name, loads, now)
 	client.admitted = append(client.admitted, point{now, cost})
-	entry := modelEntry{admittedAt: now, arrivesAt: now.Add(source.reach), cost: cost, source: source, client: client}
+	entry := modelEntry{arrivesAt: now.Add(source.reach), cost: cost, source: source, client: client}
+	if client.producer != nil { // The rate of such a client is constant.
+		entry.heldTime = max(client.producer.backlog+cost/2-mean, 0) / client.getRate(getSecond(now))
+	}
 	m.inTransit[entry.arrivesAt] = append(m.inTransit[entry.arrivesAt], entry)
 }
 
@@ -227,7 +233,7 @@ func (m *model) serveEntries(server *modelServer, now ir.Time) {
 	for budget > 0 && len(server.waiting) > 0 {
 		head := &server.waiting[0]
 		cost := min(head.cost, budget)
-		m.services = append(m.services, modelService{second, cost, toSeconds(now.Sub(head.arrivesAt)), head.client})
+		m.services = append(m.services, modelService{second, cost, toSeconds(now.Sub(head.arrivesAt)) + head.heldTime, head.client})
 		if budget, head.cost, server.servedAt = budget-cost, head.cost-cost, now; head.cost == 0 {
 			server.waiting = server.waiting[1:]
 		}

@@ -12,13 +12,8 @@ import (
 const (
 	// MaxReach is the longest time to a queue at which a limit still has a timely effect. A challenge window exceeds it.
 	MaxReach = 30 * ir.Second
-	// outageDuration is how long after a link's stop or its end the queues are attributed to resends and backlogs.
-	outageDuration = ir.Minute
-	// An overload is certain from a refusal at overloadDelay, until overloadDuration has passed without one at lateDelay.
-	overloadDelay, overloadDuration = 3 * ir.Second, 30 * ir.Second
-	// A common delay is an overload once it has lasted for minCommonDuration, without a gap of quietTimeout. A stall of a
-	// shared machine ends sooner.
-	minCommonDuration = 2 * ir.Second
+	// MinCPUReach is the least reach of KindCPU. A message costs most of its CPU 2 to 30 s after its admission.
+	MinCPUReach = 6 * ir.Second
 	// minCauseFraction is the part of an apply delay from which the commit delay explains it.
 	minCauseFraction = 7.0 / 8
 	// rateLimitFraction leaves a part of a link's rate_limit to acknowledgements and resends.
@@ -35,6 +30,8 @@ type Load struct {
 	Cost float64
 	// Reach is the time from the admission to the queue.
 	Reach ir.Duration
+	// Receiver is the ledger at the end of the link, with KindLink.
+	Receiver ir.LedgerID
 	// RateLimit is set with KindRateLimit.
 	RateLimit uint32
 }
@@ -57,80 +54,110 @@ type Status struct {
 	IsStarving bool
 }
 
+// Change is the start or the end of a limit.
+type Change struct {
+	Queue
+	Delay ir.Duration
+	// Rate is 0 at the end, and Duration and RefusalCount are set only then.
+	Rate         float64
+	Duration     ir.Duration
+	RefusalCount int
+}
+
 // Table is a leader's limits. The zero value has none.
 type Table struct {
 	limiters map[Queue]*limiter
-	source   sourceHistory
+	// hinted has the limiters of each ledger's last hints.
+	hinted map[ir.LedgerID][]*limiter
 	// now is the time of the last Advance.
 	now ir.Time
-	// outageOnset applies before outageUntil, and otherwise overloadOnset before overloadUntil.
-	outageUntil, overloadUntil ir.Time
-	// Many ledgers were late from commonSince to commonAt.
-	commonSince, commonAt ir.Time
 }
 
-// IsEmpty reports whether no queue has a limit or a recent hint.
-func (t *Table) IsEmpty() bool { return len(t.limiters) == 0 }
-
-// HasQueue reports whether queue has a limit or a recent hint.
-func (t *Table) HasQueue(queue Queue) bool { return t.limiters[queue] != nil }
-
 func (t *Table) openLimiter(queue Queue, now ir.Time) *limiter {
-	if t.limiters[queue] == nil {
+	l := t.limiters[queue]
+	if l == nil {
 		if t.limiters == nil {
-			t.limiters = map[Queue]*limiter{}
+			t.limiters, t.hinted = map[Queue]*limiter{}, map[ir.LedgerID][]*limiter{}
 		}
-		t.limiters[queue] = &limiter{isCPU: queue.Kind == KindCPU}
-		t.limiters[queue].admitted.addCost(0, now)
+		l = &limiter{estimator: newEstimator(now)}
+		t.limiters[queue] = l
 	}
-	return t.limiters[queue]
+	return l
 }
 
 // SetHints adapts the limits to hints, which are all late queues of ledger. It ignores a repeated measurement.
 func (t *Table) SetHints(ledger ir.LedgerID, hints []Hint, now ir.Time) {
-	start := normalOnset
-	if now < t.outageUntil {
-		start = outageOnset
-	} else if now < t.overloadUntil {
-		start = overloadOnset
-	}
-	start.isCommon = now.Sub(t.commonAt) <= quietTimeout && t.commonAt.Sub(t.commonSince) >= minCommonDuration
+	var listed, changed []*limiter
+	hasLedgerHint := false
 	for _, hint := range hints {
 		l := t.openLimiter(hint.Queue, now)
-		if l.isListed = true; l.hint.Time != hint.Time {
-			l.addHint(hint, start, &t.source, now)
+		if listed = append(listed, l); l.ownHint.Time != hint.Time {
+			l.ownHint, l.hintedAt, changed = hint, now, append(changed, l)
+			hasLedgerHint = hasLedgerHint || hint.Link == 0
 		}
 	}
-	for queue, l := range t.limiters {
-		if queue.Ledger == ledger && !l.isListed && l.hint.Delay > 0 {
-			l.addHint(Hint{}, start, &t.source, now)
+	for _, l := range t.hinted[ledger] {
+		if !slices.Contains(listed, l) {
+			l.ownHint.Delay = 0
 		}
-		l.isListed = false
+	}
+	if delete(t.hinted, ledger); len(listed) > 0 {
+		t.hinted[ledger] = listed
+	}
+	if hasLedgerHint {
+		for _, l := range t.limiters {
+			if l.receiver == ledger {
+				changed = append(changed, l)
+			}
+		}
+	}
+	for _, l := range changed {
+		if latest := t.findLatest(l, now); latest != nil && latest.ownHint != l.hint {
+			l.addHint(latest.ownHint, now)
+		}
 	}
 }
 
-// RecordOutage notes that a link anywhere in the network has stopped or resumed.
-func (t *Table) RecordOutage(now ir.Time) { t.outageUntil = now.Add(outageDuration) }
-
-// RecordCommonDelay notes that so many ledgers are late that they share the cause.
-func (t *Table) RecordCommonDelay(now ir.Time) {
-	if now.Sub(t.commonAt) > quietTimeout {
-		t.commonSince = now
+// findLatest returns the limiter with the longest delay among l and its receiver's, or nil if none is late. A link waits
+// while its receiver is full, so their backlog is one queue, which moves between the two.
+func (t *Table) findLatest(l *limiter, now ir.Time) (latest *limiter) {
+	var longest ir.Duration
+	if longest = l.getDelay(now); longest > 0 {
+		latest = l
 	}
-	t.commonAt = now
+	for _, other := range t.hinted[l.receiver] {
+		if delay := other.getDelay(now); delay > longest && (other.ownHint.Kind == KindCommit || other.ownHint.Kind == KindApply) {
+			latest, longest = other, delay
+		}
+	}
+	return latest
 }
 
-// Advance must be called a few times per second.
-func (t *Table) Advance(now ir.Time) {
-	t.source.advance(now.Sub(t.now), now)
+// Advance must be called a few times per second. It returns the limits that have started or ended since the last call.
+func (t *Table) Advance(now ir.Time) (changes []Change) {
 	t.now = now
-	maps.DeleteFunc(t.limiters, func(_ Queue, l *limiter) bool { return !l.advance(now) })
+	maps.DeleteFunc(t.limiters, func(queue Queue, l *limiter) bool {
+		isNeeded := l.advance(t.findLatest(l, now) != nil, now)
+		if !l.isFixed && l.rate > 0 && l.reportedAt == 0 {
+			changes, l.reportedAt = append(changes, Change{Queue: queue, Delay: l.hint.Delay, Rate: l.rate}), now
+		} else if l.rate == 0 && l.reportedAt != 0 {
+			changes = append(changes, Change{Queue: queue, Duration: now.Sub(l.reportedAt), RefusalCount: l.refusalCount})
+			l.reportedAt, l.refusalCount = 0, 0
+		}
+		return !isNeeded
+	})
+	slices.SortFunc(changes, func(a, b Change) int { return compareQueues(a.Queue, b.Queue) })
+	return changes
+}
+
+func compareQueues(a, b Queue) int {
+	return cmp.Or(cmp.Compare(a.Ledger, b.Ledger), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Link, b.Link))
 }
 
 // GetDelay returns the delay of queue, or 0 without a recent hint.
 func (t *Table) GetDelay(queue Queue) ir.Duration {
-	if l := t.limiters[queue]; l != nil && t.now.Sub(l.hintedAt) <= quietTimeout {
-		return l.hint.Delay
+	if l := t.limiters[queue]; l != nil {
+		return l.getDelay(t.now)
 	}
 	return 0
 }
@@ -138,6 +165,9 @@ func (t *Table) GetDelay(queue Queue) ir.Duration {
 // findCause returns the queue to name for the delay of queue. A block is applied after its commit, so a late commit
 // makes the ledger's apply queue as late.
 func (t *Table) findCause(queue Queue) Queue {
+	if latest := t.findLatest(t.limiters[queue], t.now); latest != nil {
+		queue = latest.ownHint.Queue
+	}
 	commit := Queue{Kind: KindCommit, Ledger: queue.Ledger}
 	if delay := t.GetDelay(commit); queue.Kind == KindApply && delay > 0 && float64(delay) >= minCauseFraction*float64(t.GetDelay(queue)) {
 		return commit
@@ -145,51 +175,44 @@ func (t *Table) findCause(queue Queue) Queue {
 	return queue
 }
 
-// findLimiter returns the limiter that applies to load, or nil.
-func (t *Table) findLimiter(load Load, now ir.Time) *limiter {
+// openLoadLimiter returns the limiter that applies to load.
+func (t *Table) openLoadLimiter(load Load, now ir.Time) *limiter {
+	l := t.openLimiter(load.Queue, now)
 	if load.Kind == KindRateLimit {
-		l := t.openLimiter(load.Queue, now)
 		l.isFixed, l.rate = true, rateLimitFraction*float64(load.RateLimit)
-		return l
 	}
-	return t.limiters[load.Queue]
+	return l
 }
 
 // Check returns the longest wait of client for any of loads, or nil.
 func (t *Table) Check(client string, loads []Load, now ir.Time) (refusal *Refusal) {
 	for _, load := range loads {
-		l := t.findLimiter(load, now)
-		if l == nil || l.rate == 0 {
+		l := t.openLoadLimiter(load, now)
+		if l.rate == 0 {
 			continue
 		}
 		wait, rate := l.debts.getWait(client, l.rate, now)
 		if wait == 0 {
 			continue
 		}
-		if l.recordRefusal(now); l.hint.Delay >= overloadDelay || now < t.overloadUntil && toSeconds(l.hint.Delay) >= lateDelay {
-			t.overloadUntil = now.Add(overloadDuration)
-		}
+		l.recordRefusal(now)
 		if retryAfter := ir.Duration(math.Ceil(wait * float64(ir.Second))); refusal == nil || retryAfter > refusal.RetryAfter {
-			refusal = &Refusal{
-				Queue: t.findCause(load.Queue), Delay: t.GetDelay(load.Queue), RetryAfter: retryAfter, Rate: rate, Cost: load.Cost,
-			}
+			cause := t.findCause(load.Queue)
+			refusal = &Refusal{Queue: cause, Delay: t.GetDelay(cause), RetryAfter: retryAfter, Rate: rate, Cost: load.Cost}
 		}
 	}
 	return refusal
 }
 
-// RecordAdmission counts the whole cost of an admitted transaction, whatever its queues.
-func (t *Table) RecordAdmission(totalCost float64, now ir.Time) {
-	t.source.admitted.addCost(totalCost, now)
-}
-
-// Charge counts the loads of an admitted transaction of client. A negative Cost corrects an earlier one.
-func (t *Table) Charge(client string, loads []Load, now ir.Time) {
+// Charge counts the loads of an admitted transaction of client, and reports whether any of them has a limit. A negative
+// Cost corrects an earlier one.
+func (t *Table) Charge(client string, loads []Load, now ir.Time) (isLimited bool) {
 	for _, load := range loads {
-		if l := t.findLimiter(load, now); l != nil {
-			l.addLoad(client, load, now)
-		}
+		l := t.openLoadLimiter(load, now)
+		l.addLoad(client, load, now)
+		isLimited = isLimited || l.rate > 0
 	}
+	return isLimited
 }
 
 // ListQueues returns the queues for which the source refuses transactions, and those that are late enough for a limit.
@@ -199,18 +222,18 @@ func (t *Table) ListQueues(now ir.Time) (statuses []Status) {
 		return nil
 	}
 	for queue, l := range t.limiters {
-		status := Status{Queue: t.findCause(queue), Delay: t.GetDelay(queue)}
+		status := Status{Delay: l.getDelay(t.now)}
 		if t.now.Sub(l.refusedAt) < releaseTimeout {
 			status.Rate = l.rate
 			status.IsStarving = l.starvedSince != 0 && l.refusedAt.Sub(l.starvedSince) >= starvationTimeouts[l.isFixed]
 		}
 		if status.Rate > 0 || toSeconds(status.Delay) >= lateDelay {
+			status.Queue = t.findCause(queue)
+			status.Delay = max(status.Delay, t.GetDelay(status.Queue))
 			statuses = append(statuses, status)
 		}
 	}
-	slices.SortFunc(statuses, func(a, b Status) int {
-		return cmp.Or(cmp.Compare(a.Ledger, b.Ledger), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Link, b.Link))
-	})
+	slices.SortFunc(statuses, func(a, b Status) int { return compareQueues(a.Queue, b.Queue) })
 	return mergeEqualQueues(statuses)
 }
 

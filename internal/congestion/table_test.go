@@ -139,103 +139,127 @@ func TestIndependentQueuesHaveIndependentLimits(t *testing.T) {
 	}
 }
 
-func TestShortQueueAfterAnOutageSetsNoLimit(t *testing.T) {
-	for hasOutage, expectsRefusal := range map[bool]bool{false: true, true: false} {
-		m := newModel(1)
-		source := m.addSource(500)
-		client := m.addClient(source, m.addServer(1, newStep(10_000, 2500, 10, 16)), newConstant(5000))
-		if hasOutage {
-			source.table.RecordOutage(modelStart)
+// measureOverload offers ratio times the capacity of one queue for 40 s, and returns the p99 wait in seconds.
+func measureOverload(ratio float64, configure func(*model, *modelSource, *modelServer)) (p99 float64) {
+	const capacity, start, end = 1000, 20, 60
+	m := newModel(1)
+	source, server := m.addSource(500), m.addServer(1, newConstant(capacity))
+	client := m.addClient(source, server, newStep(0, ratio*capacity, start, end))
+	configure(m, source, server)
+	m.run((end + 15) * ir.Second)
+	_, p99 = m.measureService(client, start, end+15)
+	return p99
+}
+
+func TestSaturatedDiskIsLimitedInTime(t *testing.T) {
+	p99 := measureOverload(2, func(_ *model, _ *modelSource, server *modelServer) { server.commitsInBursts = true })
+	expectAtMost(t, "the p99 wait at a server that commits in bursts", p99, 5)
+}
+
+func TestUnrelatedOutageDoesNotDelayALimit(t *testing.T) {
+	p99 := measureOverload(1.3, func(m *model, source *modelSource, _ *modelServer) {
+		m.addClient(source, m.addServer(1, newStep(1000, 0, 5, 15)), newConstant(100))
+	})
+	expectAtMost(t, "the p99 wait after an outage of another queue", p99, 3)
+}
+
+func TestEarlierPeakDoesNotDelayALimit(t *testing.T) {
+	p99 := measureOverload(2, func(m *model, source *modelSource, server *modelServer) {
+		server.getCapacity = newStep(1000, 40_000, 0, 18)
+		m.addClient(source, server, newStep(0, 20_000, 0, 15))
+	})
+	expectAtMost(t, "the p99 wait after a load of 20 times the later capacity", p99, 7)
+}
+
+// newSlowPeriods returns a capacity that is slowCapacity for duration seconds of each period from second 20 to 80.
+func newSlowPeriods(capacity, slowCapacity, duration, period float64) func(float64) float64 {
+	return func(second float64) float64 {
+		if second >= 20 && second < 80 && math.Mod(second-20, period) < duration {
+			return slowCapacity
 		}
-		if m.run(30 * ir.Second); (len(client.refused) > 0) != expectsRefusal {
-			t.Errorf("with hasOutage %t there are %d refusals", hasOutage, len(client.refused))
-		}
+		return capacity
 	}
 }
 
-func TestSecondQueueOfAnOverloadIsLimitedSooner(t *testing.T) {
-	m := newModel(1)
-	source := m.addSource(500)
-	first := m.addClient(source, m.addServer(1, newConstant(5000)), newStep(0, 20_000, 5, 20))
-	second := m.addClient(source, m.addServer(1, newConstant(5000)), newStep(0, 20_000, 25, 40))
-	m.run(40 * ir.Second)
-	expectAtMost(t, "the time to the second limit", getSecond(second.refused[0].time)-25, getSecond(first.refused[0].time)-5-0.4)
+// Producers hold what is refused, so the wait includes their backlog.
+func TestLimitsBelowTheCapacityAddNothingToTheTail(t *testing.T) {
+	const rate, capacity = 30_000, 55_000
+	for name, test := range map[string]struct {
+		getCapacity func(float64) float64
+		maxPause    ir.Duration
+		// refusalsEnd is the second from which no refusal is expected.
+		refusalsEnd float64
+	}{
+		"stalls of 2 s":            {newSlowPeriods(capacity, 0, 2, 10), 0, 0},
+		"slow periods of 3 s":      {newSlowPeriods(capacity, rate/5, 3, 15), 0, 75},
+		"one slow period of 8 s":   {newSlowPeriods(capacity, rate/3, 8, 60), 0, 38},
+		"pauses from the start on": {newConstant(capacity), 2000, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for _, reach := range []ir.Duration{500, 6000} {
+				var p99s [2]float64
+				for index := range p99s {
+					m := newModel(1)
+					server := m.addServer(3, test.getCapacity)
+					m.hasNoLimits, server.maxPause = index == 1, test.maxPause
+					m.addClient(m.addSource(reach), server, newConstant(rate)).producer = &modelProducer{}
+					m.run(100 * ir.Second)
+					_, p99s[index] = m.measureService(nil, 0, 100)
+					expectAtMost(t, "the last refusal", m.findLastRefusal(), test.refusalsEnd)
+				}
+				expectAtMost(t, "the p99 wait with limits", p99s[0], p99s[1]+0.3)
+			}
+		})
+	}
 }
 
-// runCPUOverload offers a constant load for overloadDuration, in the first 30 s of which queue is up to maxDelay late.
-func runCPUOverload(queue Queue, maxDelay, overloadDuration ir.Duration) (table Table, admitted admittedHistory, now ir.Time) {
-	const offeredCost, lateDuration = 200.0, 30 * ir.Second
-	for now = modelStart; now < modelStart.Add(overloadDuration); now = now.Add(modelStep) {
-		if elapsed := now.Sub(modelStart); elapsed%500 == 0 {
+func TestAdvanceReturnsTheStartAndTheEndOfALimit(t *testing.T) {
+	m := newModel(1)
+	server := m.addServer(1, newConstant(1000))
+	client := m.addClient(m.addSource(500), server, newStep(100, 2000, 5, 20))
+	m.run(40 * ir.Second)
+	if changes := m.sources[0].changes; len(changes) != 2 || changes[0].Queue != server.queues[0] || changes[0].Rate == 0 ||
+		changes[1].Queue != server.queues[0] || changes[1].Rate != 0 || changes[1].RefusalCount != len(client.refused) {
+		t.Errorf("the changes are %+v, expected a start, and an end with %d refusals", changes, len(client.refused))
+	}
+}
+
+func TestQueueWithoutAdmissionsOrHintsIsForgotten(t *testing.T) {
+	m := newModel(1)
+	m.addClient(m.addSource(500), m.addServer(5, newConstant(1000)), newStep(0, 2000, 0, 15))
+	m.run(20 * ir.Second)
+	table := &m.sources[0].table
+	for now := table.now; now < modelStart.Add(45*ir.Second); now = now.Add(500) {
+		table.Advance(now)
+	}
+	expectAtMost(t, "the number of limiters", float64(len(table.limiters)), 0)
+}
+
+// The delay of KindCPU is capped, so it need not grow.
+func TestLimitOfTheCPUEndsSoonAfterItsLastHint(t *testing.T) {
+	const offeredCost, lateFrom, lateUntil = 200.0, 10 * ir.Second, 40 * ir.Second
+	var table Table
+	var lastRefusal ir.Duration
+	queue := Queue{Kind: KindCPU, Ledger: 1}
+	for elapsed := ir.Duration(0); elapsed < 90*ir.Second; elapsed += modelStep {
+		now := modelStart.Add(elapsed)
+		if elapsed%500 == 0 {
 			var hints []Hint
-			if elapsed < lateDuration { // The delay varies, because a constant one would be taken as normal.
-				table.RecordCommonDelay(now)
-				hints = append(hints, Hint{Queue: queue, Time: now, Delay: maxDelay - elapsed%4000/4})
+			if elapsed >= lateFrom && elapsed < lateUntil { // The delay varies, because a constant one would be taken as normal.
+				hints = append(hints, Hint{Queue: queue, Time: now, Delay: 4000 - elapsed%4000/4})
 			}
 			table.SetHints(1, hints, now)
 			table.Advance(now)
 		}
-		loads := []Load{{Queue: queue, Cost: offeredCost, Reach: 500}}
-		if admitted.addCost(0, now); table.Check("client", loads, now) == nil {
+		if loads := []Load{{Queue: queue, Cost: offeredCost, Reach: MinCPUReach}}; table.Check("client", loads, now) == nil {
 			table.Charge("client", loads, now)
-			admitted.addCost(offeredCost, now)
+		} else {
+			lastRefusal = elapsed
 		}
 	}
-	return table, admitted, now
-}
-
-func TestLimitOfTheCPUEndsUnderAConstantLoad(t *testing.T) {
-	queue := Queue{Kind: KindCPU, Ledger: 1}
-	if table, _, _ := runCPUOverload(queue, 4000, 90*ir.Second); table.HasQueue(queue) {
-		t.Error("the limit remains 60 s after the last hint")
-	}
-}
-
-func TestLimitOfTheCPURisesSlowlyAndEndsAfterTheOverload(t *testing.T) {
-	queue := Queue{Kind: KindCPU, Ledger: 1}
-	table, admitted, now := runCPUOverload(queue, 1600, 45*ir.Second)
-	expectAtMost(t, "the rate 15 s after the last hint", admitted.getRate(now, rateWindow, now), 1.5*admitted.getRate(now, cpuMeanWindow, now))
-	if table.Advance(now.Add(15 * ir.Second)); table.HasQueue(queue) {
-		t.Error("the limit remains 15 s after its last refusal")
-	}
-}
-
-// A ledger on a full disk commits nothing for seconds, so almost all of its hints are blocked.
-func TestCommonDelayLimitsALateLedgerWithoutEvidenceOfGrowth(t *testing.T) {
-	ledger, link := Queue{Kind: KindCommit, Ledger: 1}, Queue{Kind: KindLink, Ledger: 1, Link: 2}
-	for name, test := range map[string]struct {
-		queue                    Queue
-		commonDuration, maxDelay ir.Duration
-		expectsRefusal           bool
-	}{
-		"a lasting common delay":    {ledger, 4000, 4000, true},
-		"a single late ledger":      {ledger, 0, 4000, false},
-		"a short stall of many":     {ledger, 1800, 4000, false},
-		"a delay below normalOnset": {ledger, 4000, 1400, false},
-		"a blocked link":            {link, 4000, 4000, false},
-	} {
-		var table Table
-		table.RecordOutage(modelStart)
-		loads, isRefused := []Load{{Queue: test.queue, Cost: 100, Reach: 500}}, false
-		for elapsed := MinDelay; elapsed < 4000; elapsed += modelStep {
-			now := modelStart.Add(elapsed)
-			if elapsed%250 == 0 {
-				if elapsed <= test.commonDuration {
-					table.RecordCommonDelay(now)
-				}
-				table.SetHints(1, []Hint{{test.queue, now, min(elapsed, test.maxDelay), true, Arrivals{Rate: 4000, Share: 500}}}, now)
-				table.Advance(now)
-			}
-			if table.Check("client", loads, now) != nil {
-				isRefused = true
-			} else {
-				table.Charge("client", loads, now)
-			}
-		}
-		if isRefused != test.expectsRefusal {
-			t.Errorf("%s: isRefused is %t after 4 s, expected %t", name, isRefused, test.expectsRefusal)
-		}
-	}
+	expectAtLeast(t, "the last refusal", toSeconds(lastRefusal), toSeconds(lateUntil)-5)
+	expectAtMost(t, "the last refusal", toSeconds(lastRefusal), toSeconds(lateUntil)+20)
 }
 
 func TestLateCommitIsNotNamedAsALateApply(t *testing.T) {

@@ -38,9 +38,6 @@ func (s *session) appendCPUHint(hints []congestion.Hint) []congestion.Hint {
 	if hint.Delay < congestion.MinDelay {
 		return hints
 	}
-	if hint.Delay >= maxNormalDelay {
-		s.gateway.GetLimits().RecordCommonDelay(s.now)
-	}
 	hint.Share = exemptRate
 	return append(hints, hint)
 }

@@ -24,7 +24,6 @@ const minHintTickCount = 3
 func (s *session) measureQueues() {
 	self, limits := s.monitor.config.Ledger, s.gateway.GetLimits()
 	previous := s.hints
-	s.noteOutages()
 	s.hints = nil
 	_, interval := s.monitor.GetNextTick()
 	minLinkDelay := min(max(congestion.MinDelay, minHintTickCount*ir.Duration(interval.Milliseconds())), maxNormalDelay)
@@ -66,7 +65,9 @@ func (s *session) measureQueues() {
 	}
 	s.measuredAt = s.now
 	limits.SetHints(self, s.appendCPUHint(slices.Clip(s.hints)), s.now)
-	limits.Advance(s.now)
+	for _, change := range limits.Advance(s.now) {
+		s.logLimit(change)
+	}
 }
 
 // updateBacklog ends the backlog of a stop once it has drained, or has grown by maxBacklogGrowth.
@@ -77,19 +78,12 @@ func (l *outboundLink) updateBacklog() {
 	}
 }
 
-// noteOutages tells the limits when the number of links with an outage has changed.
-func (s *session) noteOutages() {
-	var count int
-	for _, advertised := range s.database.advertisements {
-		for _, report := range advertised.reports {
-			if report.Fault.IsStopped() && s.now.Sub(report.Time) >= minOutageDuration {
-				count++
-			}
-		}
-	}
-	if count != s.stoppedCount {
-		s.stoppedCount = count
-		s.gateway.GetLimits().RecordOutage(s.now)
+// logLimit logs the start or the end of one of this source's limits.
+func (s *session) logLimit(change congestion.Change) {
+	if logger, queue := s.monitor.env.Logger(), change.Format(s.registry); change.Rate > 0 {
+		logger.Info("started a congestion limit", "queue", queue, "delay_ms", int64(change.Delay), "rate", int64(change.Rate))
+	} else {
+		logger.Info("ended a congestion limit", "queue", queue, "duration_ms", int64(change.Duration), "refusal_count", change.RefusalCount)
 	}
 }
 

@@ -51,9 +51,6 @@ func sortUnique[ID ir.LinkID | ir.LedgerID](ids []ID) []ID {
 func (s *session) reportLoad() {
 	s.load = s.summarizeLoad()
 	s.gateway.SetCurrentLoad(s.load)
-	if s.load.HasCommonDelay(len(s.registry.Records().Ledgers)) {
-		s.gateway.GetLimits().RecordCommonDelay(s.now)
-	}
 	logged := s.loggedLoad
 	if logged == nil {
 		logged = s.gateway.GetLoggedLoad()

@@ -40,8 +40,6 @@ type session struct {
 
 	// hints has the last measurement of each of this ledger's queues that is late.
 	hints []congestion.Hint
-	// stoppedCount is the number of reports of an outage in the database.
-	stoppedCount int
 	// measuredAt, commitPosition and applyPosition are those of the last measureQueues.
 	measuredAt                    ir.Time
 	commitPosition, applyPosition uint64

@@ -11,10 +11,11 @@ import (
 const falseHintInterval = 250 * time.Millisecond
 
 // falseDelays give the delay that a ledger claims after it has lied for some time: a plateau, a growth and a sawtooth.
+// A delay that grew as fast as the time would be a stop, which sets no limit.
 var falseDelays = []func(elapsed ir.Duration) ir.Duration{
-	func(elapsed ir.Duration) ir.Duration { return min(elapsed, 5*ir.Second) },
-	func(elapsed ir.Duration) ir.Duration { return elapsed },
-	func(elapsed ir.Duration) ir.Duration { return elapsed % (8 * ir.Second) },
+	func(elapsed ir.Duration) ir.Duration { return min(elapsed*7/8, 5*ir.Second) },
+	func(elapsed ir.Duration) ir.Duration { return elapsed * 7 / 8 },
+	func(elapsed ir.Duration) ir.Duration { return elapsed * 7 / 8 % (8 * ir.Second) },
 }
 
 // startFalseHints makes every other leader take all queues of liar for late, until the returned function is called.

@@ -64,13 +64,6 @@ func (p *pathLoads) addLoad(added pathLoad) {
 	p.loads[index].cost += added.cost
 }
 
-func (p *pathLoads) getCost() (cost float64) {
-	for _, load := range p.loads {
-		cost += load.cost
-	}
-	return cost
-}
-
 func (p *pathLoads) addLoads(added pathLoads, factor float64) {
 	for _, load := range added.loads {
 		p.addLoad(pathLoad{path: load.path, count: factor * load.count, cost: factor * load.cost})
@@ -106,8 +99,7 @@ func (c *Controller) admitLoads(transaction *ir.ClientTransaction, now ir.Time) 
 		}
 		return err
 	}
-	view.limits.RecordAdmission(paths.getCost(), now)
-	if view.limits.Charge(client, loads, now); len(loads) > 0 || hasCall {
+	if view.limits.Charge(client, loads, now) || hasCall {
 		view.charged[transactionKey{client, transaction.Producer, transaction.Sequence}] = paths
 	}
 	for _, load := range paths.loads {
@@ -157,12 +149,9 @@ func (c *Controller) correctLoads(transaction *ir.ClientTransaction, response []
 	view.limits.Charge(client, c.listLoads(difference), max(c.view.now, c.parts.Block.Time))
 }
 
-// listLoads returns one Load for each queue on paths that has a limit or a hint, with the mean reach.
+// listLoads returns one Load for each queue on paths, with the mean reach.
 func (c *Controller) listLoads(paths pathLoads) (loads []congestion.Load) {
-	limits, sharesRateLimits := &c.view.queues.limits, c.parts.Paths.SharesRateLimits()
-	if limits.IsEmpty() && !sharesRateLimits {
-		return nil
-	}
+	sharesRateLimits := c.parts.Paths.SharesRateLimits()
 	indices := map[congestion.Queue]int{}
 	addLoad := func(added congestion.Load) {
 		index, isKnown := indices[added.Queue]
@@ -179,8 +168,8 @@ func (c *Controller) listLoads(paths pathLoads) (loads []congestion.Load) {
 	for _, load := range paths.loads {
 		var reach ir.Duration
 		addStage := func(kind congestion.Kind, ledger ir.LedgerID, link ir.LinkID, duration ir.Duration) {
-			if queue := (congestion.Queue{Kind: kind, Ledger: ledger, Link: link}); reach <= congestion.MaxReach && limits.HasQueue(queue) {
-				addLoad(congestion.Load{Queue: queue, Cost: load.cost, Reach: reach})
+			if reach <= congestion.MaxReach {
+				addLoad(congestion.Load{Queue: congestion.Queue{Kind: kind, Ledger: ledger, Link: link}, Cost: load.cost, Reach: reach})
 			}
 			reach += duration
 		}
@@ -189,7 +178,8 @@ func (c *Controller) listLoads(paths pathLoads) (loads []congestion.Load) {
 			addStage(congestion.KindApply, ledger.ID, 0, 0)
 		}
 		addLedger(c.parts.Block.Ledger)
-		addStage(congestion.KindCPU, c.parts.Block.LedgerID, 0, 0)
+		cpu := congestion.Queue{Kind: congestion.KindCPU, Ledger: c.parts.Block.LedgerID}
+		addLoad(congestion.Load{Queue: cpu, Cost: load.cost, Reach: max(reach, congestion.MinCPUReach)})
 		for _, link := range load.path.Links() {
 			profile := c.parts.Block.Registry.GetProfile(link)
 			if profile == nil {
@@ -200,7 +190,10 @@ func (c *Controller) listLoads(paths pathLoads) (loads []congestion.Load) {
 				addLoad(congestion.Load{Queue: queue, Cost: load.count, RateLimit: profile.Link.RateLimit})
 			}
 			addStage(congestion.KindClaim, profile.From.ID, link, profile.Link.ChallengeWindow)
-			addStage(congestion.KindLink, profile.From.ID, link, 0)
+			if reach <= congestion.MaxReach {
+				queue := congestion.Queue{Kind: congestion.KindLink, Ledger: profile.From.ID, Link: link}
+				addLoad(congestion.Load{Queue: queue, Cost: load.cost, Reach: reach, Receiver: profile.To.ID})
+			}
 			addLedger(profile.To)
 		}
 	}

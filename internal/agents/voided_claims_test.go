@@ -1,19 +1,17 @@
 package agents_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/fallowmere/hopgate/apps/inbox"
 	"github.com/fallowmere/hopgate/internal/actor"
-	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol/optimistic"
 )
 
-func TestKnownIssueVoidedClaimsMakeTheSourceRefuseSends(t *testing.T) {
+func TestVoidedClaimsMakeTheSourceRefuseNothing(t *testing.T) {
 	t.Parallel()
 	const window = 20 * time.Second
 	f := newFixture(t, optimistic.Name, ir.Duration(window.Milliseconds()))
@@ -37,5 +35,7 @@ func TestKnownIssueVoidedClaimsMakeTheSourceRefuseSends(t *testing.T) {
 	}
 	f.revokeKeySets(f.profile.KeySets[optimistic.RoleProposer])()
 	offerMessages(window + 12*time.Second)
-	knownissue.Expect(t, refusedCount > 0, fmt.Sprintf("the source refuses %d transactions for an idle link", refusedCount))
+	if refusedCount > 0 {
+		t.Errorf("the source refuses %d transactions for an idle link, expected 0", refusedCount)
+	}
 }
