@@ -264,3 +264,28 @@ func TestStandbyTakesOverABacklogThatDoesNotShrink(t *testing.T) {
 		t.Errorf("the relayers submitted %v, expected batches of the standby", counts)
 	}
 }
+
+// Publications would keep the primary's link to the sender full, and the sender's leader would queue them.
+func TestPrimaryThatDownloadsSlowlyEndsItsSubscription(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, committee.Name, 0)
+	primary, leader := f.profile.GetRelayers()[0], f.GetLeader(source)
+	f.send(time.Second)
+	var idleAt time.Duration
+	publicationCount := 0
+	f.World.Filter = func(from, to string, frame []byte) bool {
+		if from == leader && to == primary && clientwire.Kind(frame[0]) == clientwire.KindPublication {
+			publicationCount++
+			idleAt = max(idleAt, f.World.Elapsed()) + 5*sendInterval
+			f.World.SetLinkDelay(from, to, idleAt-f.World.Elapsed())
+		}
+		return true
+	}
+	for range 12 {
+		publicationCount = 0
+		if f.send(time.Second); publicationCount == 0 {
+			return
+		}
+	}
+	t.Errorf("the primary still gets %d publications per second, expected 0", publicationCount)
+}

@@ -87,9 +87,9 @@ func (l *link) countRaces(head uint64, polled poll) (winCount, lossCount int, is
 		}
 	}
 	lossCount = max(lossCount, l.duplicateCount)
-	// The receiver may also have skipped sequences that are not in the outbox.
-	if unsentFirst, end := max(l.base, l.first, l.highestSent+1), min(head, l.next); unsentFirst < end {
-		lossCount, isLastLost = lossCount+int(min(end-unsentFirst, 2*agent.MaxRaceScore)), true
+	// The receiver may also have skipped sequences that precede the outbox.
+	if unsentFirst := max(l.base, l.first, l.highestSent+1); unsentFirst < head {
+		lossCount, isLastLost = lossCount+int(min(head-unsentFirst, 2*agent.MaxRaceScore)), true
 	}
 	return winCount, lossCount, isLastLost || winCount == 0 && lossCount > 0
 }
