@@ -54,6 +54,8 @@ type failover struct {
 	// isTentative is set from a takeover of a late link until its first won race. The relayer reads only a few batches
 	// meanwhile and does not subscribe, because the sender may be what is late.
 	isTentative bool
+	// A tentative relayer does not yield before the receiver has the batches below lateEnd, for which it took over.
+	lateEnd uint64
 	// isScoring is set once a poll has given an active relayer the receiver's position.
 	isScoring bool
 	// duplicateCount is the number of lost races since the last poll.
@@ -106,6 +108,7 @@ func (l *link) scoreRaces(head uint64, polled poll) (shouldYield bool) {
 		l.sender.updateSubscription()
 		l.sender.listOutboxes()
 	}
+	isLastLost = isLastLost && (!l.isTentative || head >= l.lateEnd)
 	// While the receiver bounds the link, each relayer wins about half of the races, and the second only adds load.
 	switch remaining := l.entries[min(head-l.base, uint64(len(l.entries))):]; {
 	case l.backoff > 0:
@@ -162,6 +165,11 @@ func (l *link) returnIfDue() {
 	}
 }
 
+// isOnTrial reports whether a primary has just returned. It then polls even if no publication reaches it.
+func (l *link) isOnTrial() bool {
+	return l.isActive && l.cause == causeReturn && l.host.Env.Elapsed() < l.activatedAt+minReturnDelay
+}
+
 // setRank follows a change of the registry or of the delegation.
 func (l *link) setRank(rank int) {
 	l.rank = rank
@@ -181,7 +189,7 @@ func (l *link) takeOver(cause takeoverCause) {
 		"sequence", l.base, "late_batches", l.race.LateCount)
 	l.cause, l.race.Score, l.activatedAt = cause, returnScore, l.host.Env.Elapsed()
 	if l.isTentative = cause != causeReturn && cause != causeRank; l.isTentative {
-		l.race.Score = 0
+		l.race.Score, l.lateEnd = 0, l.base+uint64(min(l.race.LateCount, lossWindow))
 	}
 	l.window = min(l.window, lossWindow)
 	l.setActive(true)
@@ -198,7 +206,8 @@ func (l *link) yield() {
 		l.returnDelay = 0
 	}
 	l.returnDelay = min(max(2*l.returnDelay, minReturnDelay), maxReturnDelay)
-	l.returnAt = now + l.returnDelay
+	// The links of a shard return together, because each of them needs the publications of all.
+	l.returnAt = (now + l.returnDelay*3/2).Truncate(l.returnDelay)
 	l.setActive(false)
 }
 

@@ -106,7 +106,11 @@ func (l *link) requestPoll() {
 // needsPolling reports whether the receiver's progress matters at this tick.
 func (l *link) needsPolling() bool {
 	switch {
-	case l.isBackingOff || l.final+1 >= l.next:
+	case l.isBackingOff:
+		return false
+	case l.isOnTrial():
+		return true
+	case l.final+1 >= l.next:
 		return false
 	case l.isSynced && l.base >= l.next:
 		return l.receiver.tickCount%finalityPollTickCount == 0
