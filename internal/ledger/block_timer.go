@@ -25,8 +25,26 @@ type blockPlan struct {
 func newScheduler(r *Replica) schedule.Scheduler {
 	return schedule.NewScheduler(schedule.Config{
 		Interval: r.config.BlockInterval.Std(), FinalityDelay: r.config.FinalityDelay.Std(), Group: r.config.TickGroup,
-		GetLoad: func() schedule.Load { return combineLoads(r.env.GetLoad(), r.loads.ListCurrent(r.env.Elapsed())) },
+		GetLoad: r.getScheduleLoad,
 	}, r.env.Elapsed())
+}
+
+func (r *Replica) getScheduleLoad() schedule.Load {
+	own, peerLoads := r.env.GetLoad(), r.loads.ListCurrent(r.env.Elapsed())
+	load := combineLoads(own, peerLoads)
+	load.IsAlone = load.FollowerCores == 0 && r.config.hasOwnHost(r.group.Self.Name)
+	// A leader needs more CPU than most processes.
+	processCount, coreCount := 0, own.Cores
+	for _, member := range r.group.Members {
+		processCount = max(processCount, r.config.countHostProcesses(member.Name))
+	}
+	for _, peerLoad := range peerLoads {
+		coreCount = min(coreCount, cmp.Or(peerLoad.Cores, coreCount))
+	}
+	if coreCount > 0 {
+		load.NetworkShare = own.OwnCores * float64(processCount) / coreCount
+	}
+	return load
 }
 
 // combineLoads returns own, with the values of the second-busiest peer's machine if that is busier than its own.

@@ -98,8 +98,9 @@ func (r *Replica) startSession(loaded session, hardState storage.HardState) {
 	isStopped := func() bool { return hasWitnesses && witnessed.IsStopped() }
 	r.proof = proof.New(r.env, r.group, r.node, r.log, &r.lastService, hasWitnesses, scheduleCommit)
 	r.balancer = balancer.New(r.env, r.group, r.loads, balancer.Parts{
-		Node: r.node, Proof: r.proof, Certifier: r.certifier, Subscribers: r.subscribers, HasOwnHost: r.config.HasOwnHost,
-		IsRemote: func(peer *group.Member) bool { return r.config.isOnOtherHost(peer.Name, r.group.Self.Name) },
+		Node: r.node, Proof: r.proof, Certifier: r.certifier, Subscribers: r.subscribers,
+		HasOwnHost: func() bool { return r.config.hasOwnHost(r.group.Self.Name) },
+		IsRemote:   func(peer *group.Member) bool { return r.config.isOnOtherHost(peer.Name, r.group.Self.Name) },
 		GetApplyDelay: func() time.Duration {
 			if !r.clock.IsKnown() || r.isHeadReady() {
 				return 0

@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/fallowmere/hopgate/app"
@@ -136,9 +135,9 @@ func (n *node) newReplica(env actor.Environment, record *registry.Ledger, disk s
 			n.observeRegistry(machine.GetRegistry())
 			return machine, nil
 		},
-		HasOwnHost: n.hasOwnHost,
-		GetHost:    func(name string) string { return n.newest.Load().GetProcess(name).Host },
-		FindOrigin: func(transaction []byte) (stage.Origin, bool) { return stage.FindOrigin(n.newest.Load(), transaction) },
+		CountHostProcesses: n.countHostProcesses,
+		GetHost:            func(name string) string { return n.newest.Load().GetProcess(name).Host },
+		FindOrigin:         func(transaction []byte) (stage.Origin, bool) { return stage.FindOrigin(n.newest.Load(), transaction) },
 		OnBlock: func(machine statemachine.Machine) {
 			_, tickInterval := replica.GetNextTick()
 			n.isLeader.Store(tickInterval > 0)
@@ -148,12 +147,15 @@ func (n *node) newReplica(env actor.Environment, record *registry.Ledger, disk s
 	})
 }
 
-func (n *node) hasOwnHost() bool {
+func (n *node) countHostProcesses(name string) (count int) {
 	current := n.newest.Load()
-	host := current.GetProcess(n.Name).Host
-	return !slices.ContainsFunc(current.Records().Processes, func(other registry.Process) bool {
-		return other.Host == host && other.Name != n.Name
-	})
+	host, processes := current.GetProcess(name).Host, current.Records().Processes
+	for index := range processes {
+		if processes[index].Host == host {
+			count++
+		}
+	}
+	return count
 }
 
 func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) api.Server {

@@ -118,3 +118,13 @@ A process whose load nobody reads now measures every 5 s.
 Go's monitor thread took 665 samples where e47890b's took 273, on 14 ledgers at 750 messages/s. An ordinary system call wakes it, and every process read the raw clock that way ten times a second.
 That read, the boot clock and `adjtimex` are now raw calls, and the saved time uses the actor's timer. Side by side, once, the monitor fell from 556 to 292 of about 17,600 samples, and `bench` reported 1.8% less CPU.
 Before that change, this network used 0.99 of e47890b's CPU at the same p99 of 158 ms.
+
+## Limits, leaders that are alone, and other programs
+
+These three rules have tests of the governor alone, and were not measured separately on machines.
+
+- A limit at the sources leaves CPU idle, which the governor took for spare capacity. While any queue is late or limited, a level now lasts a minute. Holding it for as long as a hint exists was rejected by reading: during one link's long outage, every passing increase anywhere would stay.
+- A leader that is alone on its host ignores the bound by the run-queue ratio, which [kept saturated hubs at 112 ms](../measurements/one-core-machines.md#163-ledgers). The bound by the publication delay remains.
+- [Other programs' load](../bugs/limits/other-programs-lengthen-ticks.md) no longer counts where the network's share is small.
+
+A first leader is not chosen by its host's speed. An idle ledger sends no load reports, and an idle machine has too little stolen time to measure. Leaders on bad hosts left 2 to 4 s after the start of a load.

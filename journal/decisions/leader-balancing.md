@@ -119,3 +119,11 @@ That cause does not ask whether the target has room, so the part that the run qu
 A margin of 15 points for a busy machine, instead of 10, lowers the model's moves under a fluctuating load from 37 to 28, as the mean of 40 seeds, at the same load of the hub's machine.
 
 On 64 × 1 the history found no excess for two hubs at 85 and 94%, and they stayed for about 5 s. The probable cause is that their work was still growing, so that only the slow seconds had 80% of it. Seconds with at least half of the work now count, scaled in proportion.
+
+## What a takeover costs, and what is left
+
+A hub of 12 links on one machine was made to hand over every 6 s at 7,000 messages/s. Its successor used about 24 ms of CPU per 200 ms, and 35 to 58 ms in the 200 ms around its election, most of the excess for TLS handshakes.
+So the ledger has no large fixed cost to remove. On one core, the rest of a takeover is the backlog of the former leader, which only an earlier move shortens.
+
+With 2 Mbit/s out of a leader, in virtual time, the successor leads after 1.6 to 1.9 s if the log needs up to 1.2 times that rate and the finality delay is 400 ms. At 1.5 to 3 times it mostly takes 2.6 to 7 s, because a handover first commits the queued log.
+At more, the followers mostly elect another leader within a second; one case of eight took 8.5 s. With a finality delay of 2 s, a log that just fits took 4.7 to 6.1 s, and one at 60% stayed. A leader could step down and discard its queue instead. That was not built: it looks the same as [a large block on links that are all slow](../bugs/consensus/large-blocks-cause-elections.md), where the block would be lost again and again.

@@ -46,7 +46,7 @@ type Parts struct {
 	Subscribers *subscription.Hub
 	// IsRemote reports whether peer runs on another host.
 	IsRemote func(peer *group.Member) bool
-	// HasOwnHost, unless nil, returns balance.Report.HasOwnHost.
+	// HasOwnHost returns balance.Report.HasOwnHost.
 	HasOwnHost func() bool
 	// GetApplyDelay returns how long a final block has not been ready to apply.
 	GetApplyDelay func() time.Duration
@@ -190,7 +190,7 @@ func (b *Balancer) HandleTick(leader Leader) *group.Member {
 	}
 	own := b.sampleLoad(b.getMajorityRoundTrip((*balance.RoundTrip).GetDelay))
 	latestRoundTrip := b.getMajorityRoundTrip((*balance.RoundTrip).GetLatestDelay)
-	own.HasOwnHost = b.parts.HasOwnHost != nil && b.parts.HasOwnHost()
+	own.HasOwnHost = b.parts.HasOwnHost()
 	own.WorkDelay = max(blockDelay, latestRoundTrip-b.usualNetworkDelay)
 	b.usualNetworkDelay += (own.NetworkDelay - b.usualNetworkDelay) / networkDelayTickCount
 	usualUtilization, usualOwnCores := b.history.AddLoad(own.Load, now)

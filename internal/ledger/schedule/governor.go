@@ -37,6 +37,9 @@ const (
 	minHoldTime     = 3 * time.Second
 	maxFailureCount = 6
 	maxHoldTime     = minHoldTime << maxFailureCount
+	// A limit at the sources leaves CPU idle that is not spare. So the level stays while any queue is late, but only for
+	// maxCongestedHoldTime, because one slow link would otherwise make every increase anywhere permanent.
+	maxCongestedHoldTime = time.Minute
 )
 
 // window is the blocks and the transactions since startedAt.
@@ -53,6 +56,7 @@ type governor struct {
 	thresholds
 	level         int
 	finalityDelay time.Duration
+	isCongested   bool
 
 	window window
 	// overloadedCount is the number of consecutive overloaded windows at this level.
@@ -141,7 +145,8 @@ func (g *governor) updateMeans(load observation, messageRate, batchRate float64)
 	if g.meanLoad.Cores == 0 || load.Cores == 0 {
 		g.meanLoad = load
 	}
-	g.meanLoad.FollowerCores = load.FollowerCores
+	g.meanLoad.FollowerCores, g.meanLoad.IsAlone = load.FollowerCores, load.IsAlone
+	mix(&g.meanLoad.NetworkShare, load.NetworkShare)
 	mix(&g.meanLoad.delay, load.delay)
 	mix(&g.meanLoad.OwnCores, load.OwnCores)
 	mix(&g.meanLoad.Utilization, load.Utilization)
@@ -151,6 +156,9 @@ func (g *governor) updateMeans(load observation, messageRate, batchRate float64)
 }
 
 func (g *governor) updateLevel(load observation, now time.Duration) {
+	if load.isOfOtherPrograms() && load.Utilization > levels[baseLevel].maxPressure {
+		g.window.lateCount = 0
+	}
 	if g.overloadedCount++; overloadedDivisor*g.window.lateCount <= max(g.window.sampleCount, minSampleCount) {
 		g.overloadedCount = 0
 	}
@@ -169,10 +177,14 @@ func (g *governor) updateLevel(load observation, now time.Duration) {
 	if allowedLevel >= g.level || calmDivisor*g.window.lateCount > g.window.sampleCount {
 		g.calmSince = max(g.calmSince, now)
 	}
+	var congestedHoldTime time.Duration
+	if g.isCongested {
+		congestedHoldTime = maxCongestedHoldTime
+	}
 	switch {
 	case neededLevel > g.level:
 		g.raiseLevel(neededLevel, now)
-	case g.level > 0 && now-g.calmSince >= minHoldTime<<g.failureCounts[g.level-1]:
+	case g.level > 0 && now-g.calmSince >= max(minHoldTime<<g.failureCounts[g.level-1], congestedHoldTime):
 		// It falls half of the distance to allowedLevel, but skips no hold time.
 		level := g.level - 1
 		for 2*level > g.level+allowedLevel+1 && g.failureCounts[level-1] == 0 {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/actor"
-	"github.com/fallowmere/hopgate/internal/knownissue"
 )
 
 const (
@@ -24,6 +23,8 @@ type testLeader struct {
 	changeCount       int
 	publicationDelay  time.Duration
 	medianUtilization float64
+	networkShare      float64
+	isAlone           bool
 	// pendingLevels has the level at each second of the last finality delay, oldest first.
 	pendingLevels []int
 }
@@ -46,7 +47,9 @@ func (l *testLeader) runUntil(end time.Duration, load actor.Load, getLag func(no
 		if l.publicationDelay > 0 {
 			l.addPublication(l.publicationDelay)
 		}
-		l.advance(func() Load { return Load{Load: load, MedianUtilization: l.medianUtilization} }, l.now+lag)
+		l.advance(func() Load {
+			return Load{Load: load, MedianUtilization: l.medianUtilization, NetworkShare: l.networkShare, IsAlone: l.isAlone}
+		}, l.now+lag)
 		if l.level != level {
 			l.changeCount++
 		}
@@ -127,11 +130,41 @@ func TestBusyMachineCountsAsFarAsPublicationsAreDelayed(t *testing.T) {
 	}
 }
 
-func TestKnownIssueLoadOfOtherProgramsLengthensTheInterval(t *testing.T) {
-	leader := newTestLeader(Config{})
-	leader.publicationDelay = 30 * time.Millisecond // Neither this delay nor the load falls with a longer interval.
-	leader.runUntil(time.Hour, actor.Load{Cores: 32, Utilization: 1, RunQueueRatio: 9, OwnCores: 0.01}, getNoLag)
-	knownissue.Expect(t, leader.level > baseLevel, "a longer interval that frees no CPU stays")
+func TestLoadOfOtherProgramsDoesNotLengthenTheInterval(t *testing.T) {
+	// The networks have 80 processes of 0.01 cores, and 384 of 0.08.
+	for networkShare, expectedLevel := range map[float64]int{0.025: baseLevel, 0.96: maxLevel} {
+		leader := newTestLeader(Config{})
+		leader.publicationDelay, leader.networkShare = 30*time.Millisecond, networkShare
+		leader.runUntil(time.Hour, actor.Load{Cores: 32, Utilization: 1, RunQueueRatio: 9, OwnCores: 0.01},
+			func(time.Duration) time.Duration { return 20 * time.Millisecond })
+		if leader.level != expectedLevel {
+			t.Errorf("at a NetworkShare of %.3f the level is %d, expected %d", networkShare, leader.level, expectedLevel)
+		}
+	}
+}
+
+func TestLeaderThatIsAloneNeedsNoRunQueue(t *testing.T) {
+	for isAlone, expectedPercent := range map[bool]time.Duration{false: 100, true: 200} {
+		leader := newTestLeader(Config{Group: 1})
+		leader.publicationDelay, leader.isAlone = 20*time.Millisecond, isAlone
+		leader.runUntil(20*time.Second, actor.Load{Cores: 1, Utilization: 0.84, OwnCores: 0.32, RunQueueRatio: 0.7}, getNoLag)
+		if percent := levels[leader.level].percent; percent != expectedPercent {
+			t.Errorf("with IsAlone %t the interval is %d%% of the configured one, expected %d%%", isAlone, percent, expectedPercent)
+		}
+	}
+}
+
+func TestIntervalShortensLateDuringCongestion(t *testing.T) {
+	leader, calm := newTestLeader(Config{}), actor.Load{Cores: 2, Utilization: 0.3}
+	leader.runUntil(10*time.Second, actor.Load{Cores: 2, Utilization: 1, RunQueueRatio: 9}, getNoLag)
+	leader.isCongested = true
+	if leader.runUntil(leader.now+maxCongestedHoldTime, calm, getNoLag); leader.level != maxLevel {
+		t.Errorf("the level is %d during the congestion, expected %d", leader.level, maxLevel)
+	}
+	leader.isCongested = false
+	if leader.runUntil(leader.now+15*time.Second, calm, getNoLag); leader.level != 0 {
+		t.Errorf("the level is %d after the congestion, expected 0", leader.level)
+	}
 }
 
 func TestShortestIntervalEndsWithTheTraffic(t *testing.T) {

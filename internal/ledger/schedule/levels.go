@@ -37,6 +37,8 @@ const (
 	// If most machines are busy, no role can leave a saturated one, whose queues then last for seconds. So the median
 	// utilization above sharedUtilization counts sharedWeight times, whatever the delays (journal/decisions/saturated-machines.md).
 	sharedUtilization, sharedWeight = 0.60, 3
+	// Below minNetworkShare, other programs make a machine's load, and no interval frees a useful part of it.
+	minNetworkShare = 0.15
 )
 
 // Load is the load of a ledger's machines.
@@ -46,6 +48,14 @@ type Load struct {
 	MedianUtilization float64
 	// FollowerCores is the size of the follower's machine that has Utilization, or 0 if that is the leader's.
 	FollowerCores float64
+	// NetworkShare estimates, from above, the part of a machine that the network's processes use. It is 0 if unknown.
+	NetworkShare float64
+	// IsAlone is set if Utilization is that of a machine on which the network has only the leader.
+	IsAlone bool
+}
+
+func (l *Load) isOfOtherPrograms() bool {
+	return l.NetworkShare > 0 && l.NetworkShare < minNetworkShare
 }
 
 // observation is the load of a window, or a moving average of several.
@@ -72,8 +82,14 @@ func (t *thresholds) findLevel(load observation, margin float64) int {
 	if load.Utilization >= fullUtilization {
 		factor = fullDelayFactor
 	}
-	maxPercent := min(float64(levels[0].percent)+percentPerRunQueueRatio*load.RunQueueRatio,
-		100+100*factor*max(load.delay-ordinaryDelay.Seconds(), 0)/t.interval.Seconds())
+	maxPercent := 100 + 100*factor*max(load.delay-ordinaryDelay.Seconds(), 0)/t.interval.Seconds()
+	// A process that is alone waits for interrupts and its hypervisor, which no run queue shows.
+	if !load.IsAlone {
+		maxPercent = min(maxPercent, float64(levels[0].percent)+percentPerRunQueueRatio*load.RunQueueRatio)
+	}
+	if load.isOfOtherPrograms() {
+		maxPercent, load.MedianUtilization = min(maxPercent, 100), 0
+	}
 	if margin > 0 {
 		maxPercent *= 1 + 2*margin
 	}

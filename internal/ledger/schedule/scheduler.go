@@ -96,6 +96,9 @@ func (s *Scheduler) GetSenderLevel() int {
 // FollowReceivers lengthens the interval to the highest GetSenderLevel of the ledger's receivers. Each tick costs them a batch.
 func (s *Scheduler) FollowReceivers(level int) { s.requestedLevel = min(level, maxRequestedLevel) }
 
+// SetCongested says whether any queue of the network has a limit, or is late enough for one.
+func (s *Scheduler) SetCongested(isCongested bool) { s.governor.isCongested = isCongested }
+
 // RecordApplyLag reports the time from a block's finality to the start of its Apply.
 func (s *Scheduler) RecordApplyLag(lag time.Duration) { s.governor.addLag(lag) }
 
