@@ -27,6 +27,8 @@ The alternatives below were rejected by reasoning, not built.
   ignores notices for a minute.
 - **Cursors are released per sender every 5 s,** at a random phase, so that one block of the sender takes all of them.
 
+[Races for a late link](relayer-races.md) have since replaced the rules for failover and yielding, and the first known limit.
+
 ## Measurements
 
 Virtual time (`internal/virtualnet`, 0.1 to 0.5 ms per frame, no CPU cost), two ledgers with 200 ms of finality delay,
