@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// witnessInterval is the least time between two checkpoints that a sender's neighbours get to retain.
+	// witnessInterval is the time between two checkpoints that a busy sender's neighbours get to retain.
 	// Each costs every replica of every neighbour one certificate check.
 	witnessInterval = time.Second
 	// The primary relayer and each standby poll the sender's head at these numbers of ticks.
@@ -41,7 +41,10 @@ type fedNeighbour struct {
 }
 
 func newWitnessFeed(r *relayer, sender *agent.Ledger) *witnessFeed {
-	return &witnessFeed{relayer: r, ledger: sender, neighbours: map[ir.LedgerID]*fedNeighbour{}}
+	created := &witnessFeed{relayer: r, ledger: sender, neighbours: map[ir.LedgerID]*fedNeighbour{}}
+	// The checkpoints of all senders, and the receivers' polls, then share one socket write per neighbour.
+	r.host.Repeat(witnessInterval, func() { r.host.Env.After(pollOffset, created.endThrottle) })
+	return created
 }
 
 func (f *witnessFeed) addPublication(publication linkquery.Publication) {
@@ -66,11 +69,13 @@ func (f *witnessFeed) submitToAll() {
 	for _, id := range f.listNeighbours() {
 		f.isThrottled = f.submitTo(id) || f.isThrottled
 	}
+}
+
+// endThrottle runs once per witnessInterval.
+func (f *witnessFeed) endThrottle() {
 	if f.isThrottled {
-		f.relayer.host.Env.After(witnessInterval, func() {
-			f.isThrottled = false
-			f.submitToAll()
-		})
+		f.isThrottled = false
+		f.submitToAll()
 	}
 }
 
