@@ -20,11 +20,11 @@ type release struct {
 	releaseRetryAt time.Duration
 }
 
-// startRelease polls the receiver, whose answer leads to finishRelease.
+// startRelease adds the link to the receiver's next poll, whose answer leads to finishRelease. The cursors of that
+// receiver then share their requests for signatures.
 func (l *link) startRelease() {
 	if l.first < l.next && l.isServed() {
-		l.isReleaseDue = true
-		l.requestPoll()
+		l.isReleaseDue, l.isPollDue = true, true
 	}
 }
 
