@@ -53,12 +53,13 @@ func (c *Client) Disconnect(peer string) {
 	}
 }
 
-// activate starts the keep-alive of an idle client and reports whether the client was idle.
+// activate starts the keep-alive of an idle client and reports whether the client was idle. A search that has found no
+// leader continues at its last interval.
 func (c *Client) activate() bool {
 	if c.timer != nil || c.isClosed {
 		return false
 	}
-	c.silentTickCount, c.attemptCount, c.searchStartedAt = 0, 0, c.env.Elapsed()
+	c.silentTickCount, c.searchStartedAt = 0, c.env.Elapsed()
 	c.sendSubscription()
 	c.scheduleTick()
 	return true
