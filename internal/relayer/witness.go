@@ -42,8 +42,8 @@ type fedNeighbour struct {
 
 func newWitnessFeed(r *relayer, sender *agent.Ledger) *witnessFeed {
 	created := &witnessFeed{relayer: r, ledger: sender, neighbours: map[ir.LedgerID]*fedNeighbour{}}
-	// The checkpoints of all senders, and the receivers' polls, then share one socket write per neighbour.
-	r.host.Repeat(witnessInterval, func() { r.host.Env.After(pollOffset, created.endThrottle) })
+	// The checkpoints of all senders then share one socket write per neighbour.
+	r.host.Repeat(witnessInterval, created.endThrottle)
 	return created
 }
 
