@@ -99,3 +99,22 @@ func TestClientTimesOutAndBecomesSilent(t *testing.T) {
 		t.Fatal("a closed client is still active")
 	}
 }
+
+func TestOccasionalRequestsDoNotRestartASearchThatHasBackedOff(t *testing.T) {
+	t.Parallel()
+	g := newTestGroup(t, 1, 4, nil)
+	agent := g.startAgent()
+	for _, replica := range g.replicas {
+		g.world.Crash(replica.name)
+	}
+	var frames map[byte]int
+	for range 8 {
+		frames = g.countFrames()
+		g.expectCode(g.query(agent, "unsent"), ir.CodeUnavailable)
+		g.world.RunFor(time.Second)
+	}
+	// A request lasts 3 s, and the longest interval of a search is 400 ms.
+	if count := frames[byte(clientwire.KindSubscribe)]; count == 0 || count > 9 {
+		t.Errorf("the last request asked %d times for the leader, expected 1 to 9", count)
+	}
+}
