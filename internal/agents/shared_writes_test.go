@@ -25,10 +25,13 @@ func TestCheckpointsForWitnessesShareTheWritesOfPolls(t *testing.T) {
 		return true
 	}
 	f.send(5 * time.Second)
-	if len(checkpointTimes) != 5 {
-		t.Errorf("the checkpoints were submitted at %v, expected one per second", checkpointTimes)
+	if len(checkpointTimes) < 5 {
+		t.Errorf("the checkpoints were submitted at %v, expected at least 5", checkpointTimes)
 	}
-	for _, submittedAt := range checkpointTimes {
+	for index, submittedAt := range checkpointTimes {
+		if index > 0 && submittedAt-checkpointTimes[index-1] != time.Second {
+			t.Errorf("the checkpoints were submitted at %v, expected one per second", checkpointTimes)
+		}
 		if !hasQuery[submittedAt] {
 			t.Errorf("the checkpoint at %s has a write of its own", submittedAt)
 		}

@@ -54,12 +54,13 @@ func (c *Client) Disconnect(peer string) {
 }
 
 // activate starts the keep-alive of an idle client and reports whether the client was idle. A search that has found no
-// leader continues at its last interval.
+// leader starts a new pass over the replicas at its last interval.
 func (c *Client) activate() bool {
 	if c.timer != nil || c.isClosed {
 		return false
 	}
 	c.silentTickCount, c.searchStartedAt = 0, c.env.Elapsed()
+	c.attemptCount -= c.attemptCount % len(c.replicas)
 	c.sendSubscription()
 	c.scheduleTick()
 	return true
