@@ -14,18 +14,14 @@ import (
 	"github.com/fallowmere/hopgate/signature"
 )
 
-func TestLargeBacklogIsPaced(t *testing.T) {
+func TestBacklogWaitsForNothingButItsReceiver(t *testing.T) {
 	t.Parallel()
 	f := newSilentFixture(t, committee.Name, 0, 0)
 	f.payload = make([]byte, 16<<10)
 	f.reviseLink(func(link *registry.Link) { link.Paused = true })
 	f.send(20 * time.Second)
 	f.reviseLink(func(link *registry.Link) { link.Paused = false })
-	f.World.RunFor(2 * time.Second)
-	if executed := f.getOverview(destination).Totals.Executed; executed < f.savedCount/4 || executed > f.savedCount*3/4 {
-		t.Fatalf("%d of %d messages executed in 2 s, expected about half", executed, f.savedCount)
-	}
-	f.waitForExecution(4 * time.Second)
+	f.waitForExecution(2 * time.Second) // The relayer's backoff takes up to 1 s of that.
 }
 
 // createBacklog leaves the batches of duration in the link's outbox, and resumes the link.

@@ -28,6 +28,9 @@ func (g *Gateway) AdmitUnverified(encoded []byte, now ir.Time) statemachine.Admi
 	return g.admission.AdmitUnverified(encoded, now)
 }
 
+// SetApplyLag implements statemachine.LagObserver.
+func (g *Gateway) SetApplyLag(lag ir.Duration) { g.admission.SetApplyLag(lag) }
+
 // FlushReports implements statemachine.Machine.
 func (g *Gateway) FlushReports(now ir.Time) (reports [][]byte, hasMore bool) {
 	return g.admission.FlushReports(now)

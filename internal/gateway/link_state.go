@@ -43,9 +43,6 @@ func (g *Gateway) SetPendingFaults(links []ir.LinkID, now ir.Time) {
 	g.admission.SetPendingFaults(links, now)
 }
 
-// GetCurrentLoad implements linkquery.Server.
-func (g *Gateway) GetCurrentLoad() *ir.LoadReport { return g.admission.GetCurrentLoad() }
-
 // GetLoggedLoad implements linkstate.Gateway.
 func (g *Gateway) GetLoggedLoad() *ir.LoadReport { return g.source.GetLoadReport() }
 

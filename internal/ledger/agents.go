@@ -19,7 +19,11 @@ func (r *Replica) receiveRequest(from proxy.Route, frame []byte) error {
 		return err
 	}
 	reply := func(payload []byte, refusal *ir.Error) {
-		encoded := clientwire.Reply{ID: request.ID, Err: refusal, Payload: payload}.Encode()
+		sent := clientwire.Reply{ID: request.ID, Err: refusal, Payload: payload}
+		if refusal != nil && refusal.RetryAfter > 0 && r.machine.HasRulesV5() {
+			sent.RetryAfter = refusal.RetryAfter
+		}
+		encoded := sent.Encode()
 		if len(encoded) > clientwire.MaxFrameSize {
 			refusal = ir.Errorf(ir.CodeTooLarge, "reply of %d bytes exceeds the frame limit of %d",
 				len(encoded), clientwire.MaxFrameSize)

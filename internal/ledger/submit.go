@@ -19,6 +19,9 @@ const (
 	maxAgentApplyLag       = 3 * time.Second
 )
 
+// agentRetryDelay is how long an agent waits after such a refusal.
+const agentRetryDelay ir.Duration = 100
+
 // reportFlushDelay is the time from a refusal whose record is postponed to Machine.FlushReports.
 const reportFlushDelay = time.Second
 
@@ -113,8 +116,12 @@ func (p *proposer) checkLoad(submitter string, size int, isClient bool) *ir.Erro
 	}
 	if p.uncommittedBytes >= maxBytes || lag > maxLag || isClient && !p.hasRoom(submitter, size, maxBytes) {
 		r.counters.OverloadRefusals++
-		return ir.Errorf(ir.CodeOverloaded, "ledger %d has %d uncommitted bytes and applies blocks %d ms late; retry later",
+		err := ir.Errorf(ir.CodeOverloaded, "ledger %d has %d uncommitted bytes and applies blocks %d ms late; retry later",
 			r.config.Ledger, p.uncommittedBytes, lag.Milliseconds())
+		if !isClient {
+			err.RetryAfter = agentRetryDelay
+		}
+		return err
 	}
 	return nil
 }

@@ -83,11 +83,6 @@ func (c *Client) GetInbound(links []ir.LinkID, done func([]Inbound, *ir.Error)) 
 	}, done)
 }
 
-// GetLoad returns what the ledger's leader knows of the load of the network. The ledger must have rules version 4.
-func (c *Client) GetLoad(done func(*ir.LoadReport, *ir.Error)) {
-	call(c, []byte{Version, kindLoad}, ir.ReadLoadReport, done)
-}
-
 // ListOutboxes returns the ledger's outboxes that are not empty.
 func (c *Client) ListOutboxes(done func([]Outbox, *ir.Error)) {
 	call(c, []byte{Version, kindOutboxes}, readList(func(reader *wire.Reader) Outbox {

@@ -21,7 +21,7 @@ const (
 	kindStreamEnds
 	kindHead
 	kindWitnessed
-	kindLoad
+	_ // A relayer of release 54749450 asks for the load, and keeps its initial pace without an answer.
 )
 
 const (
@@ -90,8 +90,6 @@ func Serve(server Server, request []byte) ([]byte, *ir.Error) {
 		for _, encoded := range server.ListWitnessedCheckpoints(ir.ReadLedgerID(reader)) {
 			response = wire.AppendBytes(response, encoded)
 		}
-	case kindLoad:
-		response = server.GetCurrentLoad().Append(response)
 	default:
 		reader.Fail("unknown kind %d", kind)
 	}

@@ -27,8 +27,6 @@ type Server interface {
 	GetRegistry() *registry.Registry
 	// GetInbound returns the progress of a link into this ledger.
 	GetInbound(link ir.LinkID) Inbound
-	// GetCurrentLoad returns what the leader knows of the load of the network.
-	GetCurrentLoad() *ir.LoadReport
 	// ListOutboxes returns the outboxes that are not empty, those of settlement links included.
 	ListOutboxes() []Outbox
 	// ReadBatch returns an encoded ir.Delivery without evidence, or nil outside the outbox.

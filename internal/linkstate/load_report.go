@@ -47,7 +47,7 @@ func sortUnique[ID ir.LinkID | ir.LedgerID](ids []ID) []ID {
 	return slices.Compact(ids)
 }
 
-// reportLoad gives the current load to the ledger's relayers, and logs it for its resends if it has changed.
+// reportLoad gives the current load to the leader's admission, and logs it for its resends if it has changed.
 func (s *session) reportLoad() {
 	s.load = s.summarizeLoad()
 	s.gateway.SetCurrentLoad(s.load)

@@ -60,7 +60,7 @@ type Gateway interface {
 	GetLimits() *congestion.Table
 	// SetPendingFaults sets the links with a logged fault that is not applied yet, in order.
 	SetPendingFaults(links []ir.LinkID, now ir.Time)
-	// SetCurrentLoad sets what the leader tells relayers. GetLoggedLoad returns the last applied report.
+	// SetCurrentLoad sets the load by which the leader predicts paths. GetLoggedLoad returns the last applied report.
 	SetCurrentLoad(report ir.LoadReport)
 	GetLoggedLoad() *ir.LoadReport
 }

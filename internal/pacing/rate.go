@@ -1,5 +1,5 @@
 // Package pacing finds the rate at which a backlog can drain without delaying other traffic. Sources use it for their
-// resends, and relayers for late batches (journal/decisions/backlog-pacing.md).
+// resends (journal/decisions/backlog-pacing.md).
 //
 // A source's replicas compute the rate alike, so it uses integers, and its constants are part of the rules.
 package pacing

@@ -49,7 +49,7 @@ type link struct {
 	isSynced bool
 	// sentCount entries at the front of the queue are submitted; window bounds it.
 	sentCount, window int
-	// resumedWindow is the window from before a change of the receiver's leader, until the next one admits a batch.
+	// resumedWindow is the window to which the link returns once the receiver admits a batch after a refusal.
 	resumedWindow int
 	// round increases when the submitted entries are taken back, which voids their refusals.
 	round uint64
@@ -60,7 +60,6 @@ type link struct {
 	// hasLostSubmissions is set once submissions vanished without a refusal, until the receiver advances.
 	hasLostSubmissions bool
 
-	pacer       pacer
 	lastFailure agent.Failure
 	failover
 	release
@@ -133,7 +132,7 @@ func (l *link) advance() {
 		return
 	}
 	sentCount := l.sentCount
-	for l.isActive && l.sentCount < min(len(l.entries), l.window) && l.entries[l.sentCount].isReady && l.acquirePacing(l.entries[l.sentCount].delivery) {
+	for l.isActive && l.sentCount < min(len(l.entries), l.window) && l.entries[l.sentCount].isReady {
 		l.submit(l.entries[l.sentCount])
 		l.sentCount++
 	}
@@ -173,14 +172,17 @@ func (l *link) takeBackSubmissions() {
 func (l *link) handleRefusal(err *ir.Error) {
 	l.lastFailure.RecordError(err, true, l.host.Env.Elapsed())
 	l.takeBackSubmissions()
-	l.pacer.backlog = nil
-	// A change of the leader says nothing about the capacity. An overloaded receiver answers a poll after seconds, so a
-	// window that doubled from 1 would not reach the link's rate before the next change.
-	if l.resumedWindow = max(l.resumedWindow, l.window); err.Code != ir.CodeNotLeader {
+	backoff := min(max(2*l.backoff, minBackoff), maxBackoff)
+	// An overloaded receiver answers a poll late, so a window that doubled from 1 would not reach the link's rate.
+	switch {
+	case err.RetryAfter > 0: // The whole window would upload the batches behind the link's share again and again.
+		l.resumedWindow, backoff = max(l.resumedWindow, l.window/2), err.RetryAfter.Std()
+	case err.Code == ir.CodeNotLeader:
+		l.resumedWindow = max(l.resumedWindow, l.window)
+	default:
 		l.resumedWindow = 0
 	}
 	l.isSynced, l.isBackingOff, l.window = false, true, 1
-	backoff := min(max(2*l.backoff, minBackoff), maxBackoff)
 	if backoff == maxBackoff && l.backoff < maxBackoff {
 		l.host.Env.Logger().Warn("the receiver keeps refusing batches", "link", l.host.Registry().FormatLink(l.id), "error", err)
 	}

@@ -21,9 +21,7 @@ type receiver struct {
 	ledger    *agent.Ledger
 	links     []*link
 	isPolling bool
-	// isPollingLoad is set from a request of the load until the next is due.
-	isPollingLoad bool
-	tickCount     int
+	tickCount int
 	// hasPolledEarly is set from pollEarly until the next tick.
 	hasPolledEarly bool
 	// submittedRevision is the last revision that was sent to the current leader, at the monotonic time submittedAt.

@@ -131,5 +131,11 @@ type Machine interface {
 	Save()
 }
 
+// LagObserver is a Machine whose admission depends on how late its leader applies blocks.
+type LagObserver interface {
+	// SetApplyLag precedes a leader's Apply of one of its own blocks, which has been final for lag.
+	SetApplyLag(lag ir.Duration)
+}
+
 // Open creates a machine from store, which is empty or holds what a machine saved.
 type Open func(store Store) (Machine, error)

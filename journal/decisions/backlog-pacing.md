@@ -126,3 +126,5 @@ The scenarios with deadlines counted each message behind an expired one on its c
 
 - After a 30 s outage on an idle network, the ramp and the floors take most of the time, so the drain misses 80% of the spare capacity. The model reaches that after the ramp; no real run has shown it.
 - Ledgers behind a challenge window get a resent backlog at the rate that the ledgers before it allowed. New messages on that link wait if they cannot take it.
+
+The relayers' pace is gone: [the receiver](batch-window.md) bounds a backlog.

@@ -5,6 +5,7 @@ package admission
 import (
 	"cmp"
 
+	"github.com/fallowmere/hopgate/internal/congestion"
 	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/links"
 	"github.com/fallowmere/hopgate/internal/gateway/prepare"
@@ -53,6 +54,9 @@ type pendingView struct {
 	// now is the time of the last admission.
 	now   ir.Time
 	links map[ir.LinkID]*linkAdmission
+	// batches omits those of earlier leaders. applyLag is that of the block that is being applied.
+	batches  congestion.BatchQueue
+	applyLag ir.Duration
 	// producers maps a producer's key to its last admitted sequence.
 	producers map[string]uint64
 	clients   clientAdmission

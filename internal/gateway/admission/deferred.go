@@ -40,6 +40,7 @@ func (c *Controller) withdrawDelivery(delivery *ir.Delivery) {
 			break
 		}
 	}
+	c.view.batches.RemoveBatch(delivery.Link, delivery.Sequence)
 	c.ChargeForgeries(delivery, 0, c.view.now)
 	if c.parts.Block.Registry.GetProfile(delivery.Link).Link.RateLimit > 0 {
 		bundle, _ := delivery.DecodeRawBody()

@@ -84,6 +84,12 @@ func (c *Controller) checkDelay(delivery *ir.Delivery, link *linkAdmission, now 
 			"%s has carried more than %d forged signatures per second; see the refusal log",
 			c.parts.Block.Registry.FormatLink(id), forgedSignaturesPerSecond)
 	}
+	if wait := c.view.batches.GetWait(id, now); wait > 0 {
+		err := ir.Errorf(ir.CodeOverloaded, "%s applies its blocks late, and %s has used its share; retry after %d ms",
+			c.parts.Block.Ledger.Name, c.parts.Block.Registry.FormatLink(id), wait)
+		err.RetryAfter = wait
+		return err
+	}
 	return nil
 }
 
@@ -148,7 +154,9 @@ func (c *Controller) admitDelivery(delivery *ir.Delivery, now ir.Time) (_ statem
 	c.chargeSampledForgeries(delivery, &bundle, now)
 	c.meterPackets(bundle.Packets, now)
 	link.addBatch(delivery.Sequence)
-	return c.getBatchTiming(delivery, &bundle), producers.EstimateWork(len(delivery.Body), len(bundle.Packets))
+	work = producers.EstimateWork(len(delivery.Body), len(bundle.Packets))
+	c.view.batches.AddBatch(delivery.Link, delivery.Sequence, work, now)
+	return c.getBatchTiming(delivery, &bundle), work
 }
 
 // countCharged returns what a batch counts against its link's rate limit.
@@ -168,13 +176,17 @@ func (c *Controller) ChargeForgeries(delivery *ir.Delivery, signatureCount int, 
 	}
 }
 
+// SetApplyLag implements the method of statemachine.LagObserver.
+func (c *Controller) SetApplyLag(lag ir.Duration) { c.view.applyLag = lag }
+
 // FinishDelivery removes an applied delivery from the view. After a refusal, the view's cursor
 // falls back to what the remaining pending batches will reach from cursor.
-func (c *Controller) FinishDelivery(id ir.LinkID, cursor uint64, err *ir.Error) {
-	link := c.view.links[id]
+func (c *Controller) FinishDelivery(delivery *ir.Delivery, cursor uint64, err *ir.Error) {
+	link := c.view.links[delivery.Link]
 	if link == nil || len(link.pendingBatches) == 0 {
 		return
 	}
+	c.view.batches.FinishBatch(delivery.Link, delivery.Sequence, c.parts.Block.Time.Add(c.parts.Block.Ledger.FinalityDelay), c.view.applyLag)
 	pending := link.pendingBatches[1:]
 	link.pendingBatches, link.isStale = pending, true
 	if err != nil {

@@ -269,6 +269,3 @@ func (c *Controller) GetLimits() *congestion.Table { return &c.view.queues.limit
 
 // SetCurrentLoad implements the method of linkstate.Gateway.
 func (c *Controller) SetCurrentLoad(report ir.LoadReport) { c.view.queues.load = report }
-
-// GetCurrentLoad implements the method of linkquery.Server.
-func (c *Controller) GetCurrentLoad() *ir.LoadReport { return &c.view.queues.load }

@@ -15,7 +15,7 @@ func IsLogged(transaction ir.Transaction, err *ir.Error) bool {
 	case *ir.ClientTransaction:
 		return err.Code == ir.CodeUnauthorized || err.Code == ir.CodeInvalidSignature
 	case *ir.Delivery:
-		return err.Code != ir.CodePaused && err.Code != ir.CodeRateLimited
+		return err.Code != ir.CodePaused && err.Code != ir.CodeRateLimited && err.Code != ir.CodeOverloaded
 	}
 	return err.Code != ir.CodeDuplicateBatch && err.Code != ir.CodePaused
 }

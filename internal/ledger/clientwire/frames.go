@@ -89,13 +89,22 @@ type Reply struct {
 	ID      uint64
 	Err     *ir.Error
 	Payload []byte
+	// RetryAfter is that of Err, or 0 if the agent may be of release 54749450, which cannot decode it.
+	RetryAfter ir.Duration
 }
+
+// maxRetryAfter bounds Reply.RetryAfter.
+const maxRetryAfter = ir.Second
 
 // Encode returns the frame.
 func (r Reply) Encode() []byte {
 	frame := wire.AppendBool(wire.AppendUint(startFrame(KindReply, len(r.Payload)), r.ID), r.Err != nil)
 	if r.Err != nil {
-		return wire.AppendBytes(wire.AppendUint(wire.AppendBytes(frame, r.Err.Code), r.Err.Hop), r.Err.Detail)
+		frame = wire.AppendBytes(wire.AppendUint(wire.AppendBytes(frame, r.Err.Code), r.Err.Hop), r.Err.Detail)
+		if r.RetryAfter > 0 {
+			frame = wire.AppendUint(frame, min(r.RetryAfter, maxRetryAfter))
+		}
+		return frame
 	}
 	return append(frame, r.Payload...)
 }
@@ -106,6 +115,10 @@ func DecodeReply(frame []byte) (Reply, error) {
 	reply := Reply{ID: reader.Uint()}
 	if reader.Bool() {
 		reply.Err = &ir.Error{Code: ir.Code(reader.Blob()), Hop: int(reader.Bounded(math.MaxInt32)), Detail: string(reader.Blob())}
+		if reader.Remaining() > 0 {
+			reply.RetryAfter = ir.Duration(reader.Bounded(uint64(maxRetryAfter)))
+			reply.Err.RetryAfter = reply.RetryAfter
+		}
 	} else {
 		reply.Payload = reader.Rest()
 	}
