@@ -51,12 +51,20 @@ func (r *Replica) getScheduleLoad() schedule.Load {
 // Followers do most of a block's work, and the busiest machines make the tail. One of them alone does not count, because
 // its roles move away, and its load may be none of the network's.
 func combineLoads(own actor.Load, loads []actor.Load) schedule.Load {
-	slices.SortStableFunc(loads, func(a, b actor.Load) int { return cmp.Compare(b.Utilization, a.Utilization) })
+	compareBusiestFirst := func(a, b actor.Load) int { return cmp.Compare(b.Utilization, a.Utilization) }
+	for index := range loads {
+		loads[index] = discountStolenTime(loads[index])
+	}
+	slices.SortStableFunc(loads, compareBusiestFirst)
 	combined := schedule.Load{Load: own}
 	if len(loads) > 1 {
 		if loads[1].Utilization > own.Utilization {
 			combined.Utilization, combined.RunQueueRatio = loads[1].Utilization, loads[1].RunQueueRatio
 			combined.FollowerCores = loads[1].Cores
+		}
+		if own.Cores > 0 {
+			loads = append(loads, discountStolenTime(own))
+			slices.SortStableFunc(loads, compareBusiestFirst)
 		}
 		if median := loads[len(loads)/2]; median.RunQueueRatio >= minContendedRunQueueRatio {
 			combined.MedianUtilization = median.Utilization
@@ -65,10 +73,19 @@ func combineLoads(own actor.Load, loads []actor.Load) schedule.Load {
 	return combined
 }
 
+// A busy machine's own frames cost it ownStolenFraction. More stolen time is a neighbour's, and says nothing about the
+// network's other machines. It counts again as the idle time falls below minIdleFraction.
+const ownStolenFraction, minIdleFraction = 0.1, 0.15
+
+func discountStolenTime(load actor.Load) actor.Load {
+	load.Utilization -= max(load.StolenFraction-ownStolenFraction, 0) * min((1-load.Utilization)/minIdleFraction, 1)
+	return load
+}
+
 // A machine whose processes wait less than minContendedRunQueueRatio is busy only with programs of a low priority.
 const minContendedRunQueueRatio = 1
 
-// GetMedianUtilization returns schedule.Load.MedianUtilization of a leader.
+// GetMedianUtilization returns schedule.Load.MedianUtilization of a leader, without its own machine.
 func (r *Replica) GetMedianUtilization() float64 {
 	return combineLoads(actor.Load{}, r.loads.ListCurrent(r.env.Elapsed())).MedianUtilization
 }

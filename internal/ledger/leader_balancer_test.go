@@ -308,6 +308,19 @@ func TestMedianMachineCountsIfItsProcessesWaitForACPU(t *testing.T) {
 	}
 }
 
+// The loads are those of one-core machines. Ledgers with followers on two such hosts had the longest ticks for a minute.
+func TestFollowersWithStolenTimeLengthenTheIntervalOnlyIfSaturated(t *testing.T) {
+	for utilization, isLengthened := range map[float64]bool{0.75: false, 1: true} {
+		g, leader, _ := newLoadedGroup(t, 4, useOwnHosts)
+		g.setLoad(actor.Load{Cores: 1, Utilization: 0.55, OwnCores: 0.1, RunQueueRatio: 1.5}, g.replicas...)
+		g.setLoad(actor.Load{Cores: 1, Utilization: utilization, StolenFraction: 0.33, OwnCores: 0.05, RunQueueRatio: 3}, g.getOthers(leader)[:2]...)
+		g.world.RunFor(10 * time.Second)
+		if _, interval := leader.GetNextTick(); (interval > leader.config.BlockInterval.Std()) != isLengthened {
+			t.Errorf("with two of three followers at a utilization of %.2f the interval is %s", utilization, interval)
+		}
+	}
+}
+
 // A group of four hands over only while all followers answer.
 func TestSaturatedLeaderLeavesAlthoughAFollowerIsMostlySilent(t *testing.T) {
 	runSeeds(t, 4, func(t *testing.T, seed uint64) {

@@ -128,3 +128,19 @@ These three rules have tests of the governor alone, and were not measured separa
 - [Other programs' load](../bugs/limits/other-programs-lengthen-ticks.md) no longer counts where the network's share is small.
 
 A first leader is not chosen by its host's speed. An idle ledger sends no load reports, and an idle machine has too little stolen time to measure. Leaders on bad hosts left 2 to 4 s after the start of a load.
+
+## Two followers on bad hosts
+
+On 64 × 1 cores one run had a p99 of 330 to 400 ms for 50 s, against 230 to 280 ms when calm. In most of those seconds the cause was `block_wait` or `submit` at four ledgers, each with followers on the same two hosts, which were 70% busy with 30% of stolen time.
+Two of three followers are the median, which [counts three times](saturated-machines.md#ticks-came-late) because it should mean that the whole network is full.
+
+The rules below were replayed over the machines' recorded load, by the second, with each ledger's first replica as its leader. They give the part of the time with ticks of 112 ms or more on 64 × 1, and the mean interval of three runs on 16 × 2, where long ticks are needed.
+The replay has only the median's rule, and no feedback.
+
+| The median | 64 × 1, % | 16 × 2, ms |
+|---|---|---|
+| Of the followers (before) | 2.7 | 171; 147; 152 |
+| With the leader's machine | 1.3 | 176; 153; 157 |
+| The lower quartile, plus 3 points | 0.9 | 145; 130; 131 |
+| With the leader's, less the stolen time above 10 points | 0.1 | 153; 129; 132 |
+| That, with the deduction fading out from 85% to 100% (chosen) | 0.1 | 165; 140; 138 |

@@ -44,7 +44,7 @@ const (
 // Load is the load of a ledger's machines.
 type Load struct {
 	actor.Load
-	// MedianUtilization is that of the followers' median machine, or 0 if the ledger has one machine.
+	// MedianUtilization is that of the members' median machine, or 0 if the ledger has one machine.
 	MedianUtilization float64
 	// FollowerCores is the size of the follower's machine that has Utilization, or 0 if that is the leader's.
 	FollowerCores float64
