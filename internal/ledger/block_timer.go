@@ -193,7 +193,9 @@ func (p *proposer) getEntrySpan() time.Duration {
 }
 
 // ExchangeTickLevels passes receiverLevel to a leader's schedule.Scheduler.FollowReceivers, and returns its GetSenderLevel.
-func (r *Replica) ExchangeTickLevels(receiverLevel int) (senderLevel int) {
+// isCongested is that of SetCongested.
+func (r *Replica) ExchangeTickLevels(receiverLevel int, isCongested bool) (senderLevel int) {
+	r.proposer.scheduler.SetCongested(isCongested)
 	r.proposer.scheduler.FollowReceivers(receiverLevel)
 	return r.proposer.scheduler.GetSenderLevel()
 }

@@ -32,7 +32,8 @@ type Replica interface {
 	// GetMedianUtilization returns the CPU utilization of the median machine of a leader's followers, or 0 on one machine.
 	GetMedianUtilization() float64
 	// ExchangeTickLevels takes the level of ticks that the neighbours ask of a leader, and returns the one that it asks.
-	ExchangeTickLevels(receiverLevel int) (senderLevel int)
+	// isCongested keeps the ticks from shortening.
+	ExchangeTickLevels(receiverLevel int, isCongested bool) (senderLevel int)
 	// RecordNeighbourLeader tells a leader that the replica called name has begun to send the heartbeats of ledger.
 	RecordNeighbourLeader(ledger ir.LedgerID, name string)
 	// Inspect calls visit with the machine, which is a Gateway, or with nil.

@@ -57,7 +57,7 @@ func (f *fixture) Inspect(visit func(statemachine.Machine)) bool {
 	return true
 }
 
-func (f *fixture) ExchangeTickLevels(receiverLevel int) int {
+func (f *fixture) ExchangeTickLevels(receiverLevel int, _ bool) int {
 	f.receiverLevel = receiverLevel
 	return 2
 }

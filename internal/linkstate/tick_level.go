@@ -9,5 +9,5 @@ func (s *session) exchangeTickLevels() {
 			level = max(level, peer.tickLevel)
 		}
 	}
-	s.tickLevel = byte(s.monitor.ExchangeTickLevels(int(level)))
+	s.tickLevel = byte(s.monitor.ExchangeTickLevels(int(level), len(s.gateway.GetLimits().ListQueues(s.now)) > 0))
 }
