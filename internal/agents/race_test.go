@@ -289,3 +289,35 @@ func TestPrimaryThatDownloadsSlowlyEndsItsSubscription(t *testing.T) {
 	}
 	t.Errorf("the primary still gets %d publications per second, expected 0", publicationCount)
 }
+
+// A standby that has started within the last window has not seen the batches that mature now.
+func TestRestartedStandbyTakesOverWithinAWindow(t *testing.T) {
+	faults := map[string]func(f *fixture, primary string){
+		"stalled": func(f *fixture, primary string) { f.World.PowerOff(primary) },
+		"lagging": func(f *fixture, primary string) {
+			var nextDeliveryAt time.Duration
+			f.World.Filter = func(from, _ string, frame []byte) bool {
+				isDropped := from == primary && isDelivery(frame) && f.World.Elapsed() < nextDeliveryAt
+				if from == primary && isDelivery(frame) && !isDropped {
+					nextDeliveryAt = f.World.Elapsed() + 300*time.Millisecond
+				}
+				return !isDropped
+			}
+		},
+	}
+	for name, timeout := range map[string]time.Duration{"stalled": 2 * time.Second, "lagging": 7 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newSilentFixture(t, optimistic.Name, 20*ir.Second, 0)
+			primary, standby := f.profile.GetRelayers()[0], f.profile.GetRelayers()[1]
+			f.send(21 * time.Second)
+			f.World.Crash(standby)
+			f.Start(standby)
+			f.send(time.Second)
+			faults[name](f, primary)
+			if counts := f.measureRelay(timeout).submissionCounts; counts[standby] == 0 {
+				t.Errorf("the relayers submitted %v in %s, expected batches of the standby", counts, timeout)
+			}
+		})
+	}
+}

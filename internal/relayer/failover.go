@@ -7,6 +7,7 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/agent"
 	"github.com/fallowmere/hopgate/internal/wire"
+	"github.com/fallowmere/hopgate/ir"
 )
 
 // This file applies the rule of agent.Race to the relayers of a link.
@@ -40,7 +41,10 @@ const (
 // failover decides whether the relayer delivers on a link. Its times are monotonic.
 type failover struct {
 	history outboxHistory
-	race    agent.Race
+	// headSample is of one batch that precedes history. The next is read at headSampleDueAt, or after a stall.
+	headSample      outboxSample
+	headSampleDueAt time.Duration
+	race            agent.Race
 	// isLatenessExpected makes the next poll tolerate the late batches that it finds.
 	isLatenessExpected bool
 	// isStallExpected is set from a futile takeover of a stalled link until it is on time. Its batches may each take seconds.
@@ -74,7 +78,34 @@ func (l *link) getDeliveryDelay() time.Duration {
 
 // countLateBatches returns the number of batches that the receiver lacks and that were deliverable at deliverableAt.
 func (l *link) countLateBatches(deliverableAt time.Duration) int {
-	return int(min(max(l.history.getOutboxEnd(deliverableAt-l.getDeliveryDelay()), l.base)-l.base, math.MaxInt32))
+	createdAt := deliverableAt - l.getDeliveryDelay()
+	end := max(l.history.getOutboxEnd(createdAt), l.base)
+	if l.headSample.listedAt <= createdAt {
+		end = max(end, l.headSample.end)
+	}
+	return int(min(end-l.base, math.MaxInt32))
+}
+
+// sampleHead reads the time of the receiver's next batch on a link with a window, if the relayer has not listed its creation.
+func (l *link) sampleHead(hasAdvanced bool) {
+	now, head := l.host.Env.Elapsed(), l.base
+	if !l.isWatched() || l.getDeliveryDelay() == 0 || len(l.history) == 0 || head >= l.history[0].end || head+1 == l.headSample.end ||
+		l.history[0].listedAt <= now-l.getDeliveryDelay() || hasAdvanced && now < l.headSampleDueAt {
+		return
+	}
+	l.headSampleDueAt = now + lagTimeout
+	l.sender.ledger.ReadPositions(l.id, head, 1, func(positions []ir.Checkpoint, _ *ir.Error) {
+		if len(positions) == 0 {
+			return
+		}
+		age := l.sender.ledger.GetBlockTime().Sub(positions[0].Time).Std() - l.sender.getFinalityDelay()
+		l.headSample = outboxSample{end: head + 1, listedAt: l.host.Env.Elapsed() - age}
+		// A link that advances has passed the sample by the next poll.
+		if l.isWatched() && age >= l.getDeliveryDelay()+stallTimeout {
+			l.takeOver(causeLagging)
+			l.requestPoll()
+		}
+	})
 }
 
 // countRaces counts who has delivered the batches from base to head, which the receiver has admitted.

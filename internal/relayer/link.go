@@ -245,6 +245,7 @@ func (l *link) handleProgress(progress linkquery.Inbound, polled poll) {
 		l.yield()
 	} else {
 		l.takeOverIfLate(polled)
+		l.sampleHead(advancedCount > 0)
 	}
 	l.advance()
 }

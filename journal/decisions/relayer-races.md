@@ -74,6 +74,7 @@ Their tail was a hub's leader, which no second relayer helps.
 - **Interpolating between two listings** made the first batches of a load seem 400 ms late on a link with a window.
 - **Yielding at the first lost race** ended a useful takeover after 3 ms, and its tolerance delayed the next by 500 ms.
 - **A primary behind a full link lost no race,** because its publications arrived after the batches had been delivered. It stayed subscribed.
+- **The listings of a restarted standby cover no batch that matures,** for a whole window. It would not have replaced a dead primary for 10 minutes, so it now reads the time of the receiver's next batch meanwhile. A review found that.
 
 ## Signers
 
@@ -83,5 +84,5 @@ In the first two seconds of a load its p99 was 88 to 108 ms, probably for handsh
 ## Limits
 
 - A standby proposer gets checkpoints up to 400 ms late, so it finds stalls shorter than 500 ms only by chance. An audit after each such write would cost a hub about 1% more packets; it was not built.
-- A link with a window is late from 200 ms after it, by an estimate. A late claim therefore also causes a futile takeover of the link.
+- A link with a window is late from 200 ms after it, by an estimate. Late claims, and windows that an outage has extended, therefore cause futile takeovers, within their budget.
 - A primary's return subscribes it for about 1 s in 16. On 2 Mbit/s that keeps its link full, although no message waits for it.
