@@ -85,6 +85,17 @@ func (t *Table) openLimiter(queue Queue, now ir.Time) *limiter {
 	return l
 }
 
+// CopyRateLimits returns a table with only the debts that t has at rate limits.
+func (t *Table) CopyRateLimits() (copied Table) {
+	for queue, l := range t.limiters {
+		if l.isFixed {
+			c := copied.openLimiter(queue, l.debts.repaidAt)
+			c.isFixed, c.rate, c.debts = true, l.rate, debts{maps.Clone(l.debts.byClient), l.debts.repaidAt}
+		}
+	}
+	return copied
+}
+
 // SetHints adapts the limits to hints, which are all late queues of ledger. It ignores a repeated measurement.
 func (t *Table) SetHints(ledger ir.LedgerID, hints []Hint, now ir.Time) {
 	var listed, changed []*limiter

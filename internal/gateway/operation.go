@@ -14,7 +14,9 @@ import (
 func (g *Gateway) applyForClient(transaction *ir.ClientTransaction, prepared *prepare.Transaction) ([]byte, *ir.Error) {
 	client, isResending := g.block.Registry.GetClient(transaction.Sender), transaction.Producer.IsResending()
 	run := func(index int) ir.OperationResult {
-		return g.applyOperation(client, transaction.Operations[index], prepared.PayloadHashes[index], isResending)
+		result := g.applyOperation(client, transaction.Operations[index], prepared.PayloadHashes[index], isResending)
+		g.admission.ChargeRateLimits(transaction.Sender, result.Sent)
+		return result
 	}
 	if prepared.KeyedHashes != nil {
 		run = g.producers.DeduplicateKeys(transaction, prepared.KeyedHashes, run)

@@ -8,7 +8,6 @@ import (
 	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/apps/inbox"
 	"github.com/fallowmere/hopgate/internal/congestion"
-	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/ledger/clientwire"
 	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/internal/virtualnet"
@@ -196,21 +195,30 @@ func TestSourceWithALongFinalityRefusesNothingForASlowLinkThatItHasLeft(t *testi
 }
 
 // The first transaction uses 20 s of the link's limit, so its client is refused for that long.
-func TestKnownIssueLeaderChangeForgetsLimits(t *testing.T) {
-	n := startSquare(t, ", rate_limit: 20")
-	send := &ir.Send{Destination: gamma, Application: inbox.Name, Via: []ir.LedgerID{alpha, beta, gamma}}
-	var before, after offeredLoad
-	for range 2 {
-		n.offerLoad(&before, alpha, 400, send)
-		n.World.RunFor(time.Second)
+func TestNewLeaderKeepsTheDebtsAtARateLimit(t *testing.T) {
+	for name, finalityDelay := range map[string]string{"an applied transaction": "200", "a pending transaction": "12000"} {
+		t.Run(name, func(t *testing.T) {
+			n := startSquareWithFinality(t, ", rate_limit: 20", finalityDelay)
+			send := &ir.Send{Destination: gamma, Application: inbox.Name, Via: []ir.LedgerID{alpha, beta, gamma}}
+			var before, after, later offeredLoad
+			for range 2 {
+				n.offerLoad(&before, alpha, 400, send)
+				n.World.RunFor(time.Second)
+			}
+			if before.refusedCount != 400 {
+				t.Fatalf("the load before the leader change is %+v, expected 400 refused messages", before)
+			}
+			n.World.PowerOff(n.GetLeader(alpha))
+			n.World.RunFor(3 * time.Second)
+			n.waitForLeader(alpha)
+			n.offerLoad(&after, alpha, 400, send)
+			if n.World.RunFor(18 * time.Second); after.refusedCount != 400 || after.lastRefusal.Code != ir.CodeRateLimited {
+				t.Errorf("the load after the leader change is %+v, expected 400 messages with rate_limited", after)
+			}
+			n.offerLoad(&later, alpha, 1, send)
+			if n.World.RunFor(13 * time.Second); later.savedCount != 1 {
+				t.Errorf("the load after the debt's end is %+v, expected 1 saved message", later)
+			}
+		})
 	}
-	if before.savedCount != 400 || before.refusedCount != 400 {
-		t.Fatalf("the load before the leader change is %+v, expected 400 saved and 400 refused messages", before)
-	}
-	n.World.PowerOff(n.GetLeader(alpha))
-	n.World.RunFor(3 * time.Second)
-	n.waitForLeader(alpha)
-	n.offerLoad(&after, alpha, 400, send)
-	n.World.RunFor(time.Second)
-	knownissue.Expect(t, after.savedCount > 0, "a new leader admits a client that is over its share of a rate limit")
 }

@@ -39,6 +39,8 @@ type Controller struct {
 	// restoreCheck is nil before SetRestoreCheck.
 	restoreCheck func(ir.Incarnation) *ir.Error
 	view         pendingView
+	// appliedLimits has the clients' debts at rate limits from applied transactions.
+	appliedLimits congestion.Table
 }
 
 // NewController returns a Controller without pending transactions.
@@ -72,7 +74,7 @@ type pendingView struct {
 func (c *Controller) ResetAdmission(pending []statemachine.Block) {
 	c.view = pendingView{
 		links: map[ir.LinkID]*linkAdmission{}, producers: map[string]uint64{}, reports: map[reportKey]*reportLimit{},
-		queues: queueView{charged: map[transactionKey]pathLoads{}, lastCalls: map[callKey]pathLoads{}},
+		queues: queueView{limits: c.appliedLimits.CopyRateLimits(), charged: map[transactionKey]pathLoads{}, lastCalls: map[callKey]pathLoads{}},
 	}
 	c.parts.Witness.ClearAdmitted()
 	c.ExtendAdmission(pending)

@@ -53,8 +53,8 @@ func (c *Controller) admitClientTransaction(
 			return err
 		}
 	}
-	if transaction.Sequence > last && !isInLog {
-		if err := c.admitLoads(transaction, now); err != nil {
+	if transaction.Sequence > last {
+		if err := c.admitLoads(transaction, now, isInLog); err != nil {
 			return err
 		}
 	}

@@ -76,8 +76,9 @@ func (c *Controller) predictSend(client string, send *ir.Send) pathLoad {
 
 // admitLoads refuses a new transaction whose client is over its rate at a queue ahead, and otherwise counts it. The
 // transaction's sequence then stays unused, so no later one of its producer is admitted and no channel gets a gap.
-func (c *Controller) admitLoads(transaction *ir.ClientTransaction, now ir.Time) *ir.Error {
-	if !c.parts.Block.HasRulesV4() {
+// One that isInLog is not refused, and counts only if the source shares rate limits.
+func (c *Controller) admitLoads(transaction *ir.ClientTransaction, now ir.Time, isInLog bool) *ir.Error {
+	if !c.parts.Block.HasRulesV4() || isInLog && !c.parts.Paths.SharesRateLimits() {
 		return nil
 	}
 	view, client, hasCall := &c.view.queues, transaction.Sender, false
@@ -92,7 +93,11 @@ func (c *Controller) admitLoads(transaction *ir.ClientTransaction, now ir.Time) 
 		}
 	}
 	loads := c.listLoads(paths)
-	if refusal := view.limits.Check(client, c.listRefusableLoads(loads, transaction), now); refusal != nil {
+	var refusal *congestion.Refusal
+	if !isInLog {
+		refusal = view.limits.Check(client, c.listRefusableLoads(loads, transaction), now)
+	}
+	if refusal != nil {
 		err := c.describeRefusal(refusal, transaction)
 		if !hasCall {
 			err.RetryScope = c.findRetryScope(refusal.Queue, paths)
@@ -186,8 +191,7 @@ func (c *Controller) listLoads(paths pathLoads) (loads []congestion.Load) {
 				break
 			}
 			if sharesRateLimits && profile.Link.RateLimit > 0 {
-				queue := congestion.Queue{Kind: congestion.KindRateLimit, Ledger: profile.From.ID, Link: link}
-				addLoad(congestion.Load{Queue: queue, Cost: load.count, RateLimit: profile.Link.RateLimit})
+				addLoad(newRateLimitLoad(profile, load.count))
 			}
 			addStage(congestion.KindClaim, profile.From.ID, link, profile.Link.ChallengeWindow)
 			if reach <= congestion.MaxReach {

@@ -1,0 +1,28 @@
+package admission
+
+import (
+	"github.com/fallowmere/hopgate/internal/congestion"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+// ChargeRateLimits counts the messages that an applied operation of client has sent against the rate limits on their
+// paths. Every replica does, so a new leader starts with each client's debt.
+func (c *Controller) ChargeRateLimits(client string, sent []ir.MessageID) {
+	if !c.parts.Paths.SharesRateLimits() {
+		return
+	}
+	for _, id := range sent {
+		path := c.parts.Paths.FindPath(id)
+		for _, link := range path.Links() {
+			if profile := c.parts.Block.Registry.GetProfile(link); profile != nil && profile.Link.RateLimit > 0 {
+				c.appliedLimits.Charge(client, []congestion.Load{newRateLimitLoad(profile, 1)}, c.parts.Block.Time)
+			}
+		}
+	}
+}
+
+func newRateLimitLoad(profile *registry.Profile, count float64) congestion.Load {
+	queue := congestion.Queue{Kind: congestion.KindRateLimit, Ledger: profile.From.ID, Link: profile.ID}
+	return congestion.Load{Queue: queue, Cost: count, RateLimit: profile.Link.RateLimit}
+}
