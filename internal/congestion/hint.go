@@ -4,7 +4,7 @@
 // hint states facts and no limit: each source compares the delay with what it has admitted itself. Many queues with one
 // hidden cause, such as a shared disk, therefore cut a source once, and not once each.
 //
-// Nothing here is replicated or stored. journal/decisions/refusal-at-the-source.md has the measurements behind the constants.
+// Nothing here is replicated or stored. journal/decisions/one-limit-rule.md has the measurements behind the constants.
 package congestion
 
 import (

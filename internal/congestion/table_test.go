@@ -278,3 +278,33 @@ func TestLateCommitIsNotNamedAsALateApply(t *testing.T) {
 		}
 	}
 }
+
+// A full receiver holds the backlog in its log, and then leaves it in the link, so each of the two is empty in turn.
+func TestLinkAndItsReceiverAreOneQueue(t *testing.T) {
+	link, commit := Queue{Kind: KindLink, Ledger: 1, Link: 3}, Queue{Kind: KindCommit, Ledger: 2}
+	loads := []Load{{Queue: link, Cost: 100, Reach: 200, Receiver: 2}, {Queue: commit, Cost: 100, Reach: 200}}
+	var table Table
+	var admittedCost float64
+	for elapsed := ir.Duration(0); elapsed < 20*ir.Second; elapsed += modelStep {
+		now, late := modelStart.Add(elapsed), [2]Queue{link, commit}[elapsed/ir.Second%2]
+		if elapsed%500 == 0 {
+			for _, queue := range []Queue{late, link, commit} {
+				var hints []Hint
+				if queue == late && elapsed >= 5*ir.Second {
+					hints = append(hints, Hint{Queue: queue, Time: now, Delay: MinDelay + (elapsed-5*ir.Second)/2})
+				}
+				table.SetHints(queue.Ledger, hints, now)
+			}
+			table.Advance(now)
+		}
+		if refusal := table.Check("client", loads, now); refusal == nil {
+			table.Charge("client", loads, now)
+			if elapsed >= 15*ir.Second {
+				admittedCost += 100
+			}
+		} else if refusal.Queue != late {
+			t.Fatalf("the refusal after %d ms names %+v, expected %+v", elapsed, refusal.Queue, late)
+		}
+	}
+	expectAtMost(t, "the admitted rate in the last 5 s", admittedCost/5, 1000)
+}
