@@ -14,3 +14,25 @@
 **Suspects, not measured.** A replica now stores a block's commit before it applies the block, and each synced append is padded to 4 KiB.
 
 **Not covered.** Later changes, among them the committee's certificate (198 more bytes per batch) and one more read of the raw clock per millisecond. The figures in the manual are those of e99decd0.
+
+## The cause of the longer tail
+
+A replica wrote a block's commit 20 ms before its finality, plus twice the duration of the last write. Before the fixes, the only write had 210 ms. So any write that was 20 ms slower than usual delayed the block, on the leader and on each signer.
+In virtual time, with writes of up to 120 ms for 100 ms of every 730, blocks were applied up to 99 ms late with finality delays of 400, 800 and 1,500 ms (`TestSlowLogWriteDelaysNoBlock`).
+
+The write now starts 170 ms before finality, when every replica knows the commit, and that test has no late block. A replica still applies nothing before the write has ended.
+The fix had also halved the entries, so that the next append would come first. They have their full span again: an entry costs a destination one certificate per upstream sender, and a write without entries one page.
+
+| One run each, 40 s with a 5 s window | p99; p99.9, ms | Worst second, ms | `apply` of the slowest 1%, ms | CPU, µs | Flushes/s |
+|---|---|---|---|---|---|
+| 54749450 | 172; 200 | 191 | 7 | 560 | 1,067 |
+| 20 ms before finality | 182; 240 | 243 | 27 | 559 | 1,088 |
+| 170 ms before finality | 179; 231 | 268 | 8 | 567 | 1,273 |
+
+That machine's disk was fast, with 0.3 to 0.7 ms per write, so the runs show the stage but not the 400 ms. That those had the same cause is an inference.
+
+| Other suspect | Measured |
+|---|---|
+| Padding to 4 KiB | No more bytes: 10.7 KB per message before, and 10.8 after. A write was whole pages already |
+| The committee's certificate | About 90 B of disk per message [calculated], and no signature check on a replica |
+| The raw clock | All reads of the monotonic clock have 0.9% of the CPU of 12 ledgers |

@@ -37,6 +37,8 @@ The table has five replicas in virtual time, with 100 transactions/s and a block
 
 At 400 ms the next append comes 4 ms too late with this interval. A span that depends on the interval should save that write, and was not tried.
 
+The lead of 20 ms put slow writes on the critical path. It is now 170 ms, with the old span, which is nearly the first option above ([measurements](../../measurements/cost-of-rules-5.md#the-cause-of-the-longer-tail)).
+
 ## What no disk proves
 
 A follower that fails between its acknowledgement and the news of the commit has a block that may be confirmed. Its disk equals that of a run in which a later leader replaced the block, and a lost block contradicts it.
