@@ -44,6 +44,7 @@ type endpoint struct {
 	suspectUntil atomic.Int64
 	// sockets has each open *socket as a key.
 	sockets sync.Map
+	monitor latencyMonitor
 }
 
 // socket is a connection that its endpoint can close while requests use it.
@@ -101,8 +102,9 @@ func (e *endpoint) closeSockets() {
 	}
 }
 
-// ranking holds the indices of a ledger's last known leader and of the replica that last served a read.
-type ranking struct{ leader, reader atomic.Int32 }
+// ranking holds the indices of a ledger's last known leader, of the last one that a read has named, and of the replica
+// that last served a read.
+type ranking struct{ leader, readLeader, reader atomic.Int32 }
 
 // certificateError is a handshake's failure on the client's own certificate, or on a replica's that it cannot trust.
 type certificateError struct{ error }
@@ -241,7 +243,8 @@ func (s replicaSet) findIndex(name string) int {
 // observeLeader moves reads to the replica called name if it is a new leader. A known leader does not
 // undo a failover, because the client may be unable to reach it.
 func (s replicaSet) observeLeader(name string) {
-	if index := int32(s.findIndex(name)); index >= 0 && s.leader.Swap(index) != index {
+	if index := int32(s.findIndex(name)); index >= 0 && s.readLeader.Swap(index) != index {
+		s.leader.Store(index)
 		s.reader.Store(index)
 	}
 }

@@ -29,7 +29,7 @@ var errClosed = ir.Errorf(ir.CodeUnavailable, "the client or its producer is clo
 // replicaError is a failed exchange with one replica.
 type replicaError struct {
 	cause *ir.Error
-	// leader is the replica's hint with ir.CodeNotLeader.
+	// leader is the replica to try next, such as the hint of ir.CodeNotLeader.
 	leader string
 	// answered is set if the replica itself reported cause, and silent if it exceeded a timeout.
 	answered, silent bool

@@ -34,11 +34,13 @@ type connection struct {
 	failover *failover
 	replica  *endpoint
 	// peers includes replica.
-	peers    []*endpoint
-	prober   prober
-	ctx      context.Context
-	cancel   context.CancelCauseFunc
-	watchdog *time.Timer
+	peers  []*endpoint
+	prober prober
+	// servesOnFollower is set for a stream that needs no leader.
+	servesOnFollower bool
+	ctx              context.Context
+	cancel           context.CancelCauseFunc
+	watchdog         *time.Timer
 	// firstMessageAt is zero until the stream has delivered a message.
 	firstMessageAt time.Time
 	// socket carries the stream, or is nil until it has one.

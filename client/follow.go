@@ -30,7 +30,7 @@ type streamMethod[Request, Response any] func(service, context.Context, *connect
 
 // follow passes a server stream's messages to visit until ctx ends, visit fails, the ledger refuses the request, or
 // a certificate fails the handshakes with most replicas.
-// After a failure it opens the stream on another replica with a new request.
+// After a failure, or if its replica is slow, it opens the stream on another replica with a new request.
 func follow[Request, Response any](ctx context.Context, c *Client, ledger ir.LedgerID, method streamMethod[Request, Response], newRequest func() *Request, visit func(*Response) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -41,10 +41,13 @@ func follow[Request, Response any](ctx context.Context, c *Client, ledger ir.Led
 	untrusted := map[string]bool{}
 	for index := c.selectReader(replicas); ; replicas = c.awaitReplicas(ctx, ledger) {
 		current := policy.connect(ctx, replicas, index)
+		current.servesOnFollower = true
+		lastReplacement := current.replica.monitor.replacement.Load()
 		// A large message on a slow link takes longer than any timeout, so each part of it counts.
 		streamContext := context.WithValue(current.ctx, readObserverKey{}, func() {
 			current.watchdog.Reset(policy.getTimeout())
 			c.startPoll(ledger)
+			c.startLatencyCheck(replicas, index)
 		})
 		stream, err := method(current.replica.service, streamContext, connect.NewRequest(newRequest()))
 		var visitErr error
@@ -54,6 +57,11 @@ func follow[Request, Response any](ctx context.Context, c *Client, ledger ir.Led
 					break
 				}
 				visitErr = current.handle(func() error { return visit(stream.Msg()) })
+				// Only between messages, so that a stream on a slow link makes progress.
+				if replacement := current.replica.monitor.replacement.Load(); replacement != lastReplacement {
+					err = &replicaError{cause: ir.Errorf(ir.CodeUnavailable, "replica %s is slow", current.replica.name), leader: *replacement}
+					break
+				}
 			}
 			err = cmp.Or(err, stream.Err(), io.ErrUnexpectedEOF)
 		}

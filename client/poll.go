@@ -84,7 +84,8 @@ func (c *Client) startPollAfter(ledger ir.LedgerID, interval, maxAge time.Durati
 // Later answers still confirm the registry, so that a slow network makes progress.
 func (c *Client) pollRevisions(ledger ir.LedgerID) (hasAnswer, isConfirmed bool) {
 	ctx, cancel := context.WithTimeout(c.lifetime, maxPollTimeoutFactor*c.config.FailoverTimeout)
-	endpoints, startedAt := c.getReplicas(ledger).endpoints, time.Now()
+	replicas, startedAt := c.getReplicas(ledger), time.Now()
+	endpoints := replicas.endpoints
 	errs := make(chan error, len(endpoints))
 	for _, replica := range endpoints {
 		go func() {
@@ -94,6 +95,9 @@ func (c *Client) pollRevisions(ledger ir.LedgerID) (hasAnswer, isConfirmed bool)
 					return nil, err
 				}
 				c.recordReport(ledger, response.Msg)
+				if index := replicas.findIndex(response.Header().Get(hopgatev1.LeaderHeader)); index >= 0 {
+					replicas.leader.Store(int32(index)) // The first write then waits for no other replica.
+				}
 				return response.Msg, nil
 			})
 			replica.isForked.Store(ir.GetCode(err) == ir.CodeInvalidRevision)

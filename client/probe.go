@@ -75,7 +75,8 @@ func (e *endpoint) probe(ctx context.Context, answers chan<- probeAnswer) {
 }
 
 // probeReplicas ends the connection before its timeout if a peer follows another leader, while the connection's replica
-// does not answer or believes that it leads. Silence alone is no such evidence, because the client may be slow.
+// does not answer or believes that it leads. A stream that needs no leader also leaves a leader that does not answer.
+// Silence alone is no such evidence, because the client may be slow.
 func (c *connection) probeReplicas(ctx context.Context) {
 	startedAt, answers, ticks := time.Now(), make(chan probeAnswer), time.Tick(probeInterval)
 	go c.replica.probe(ctx, answers)
@@ -93,7 +94,7 @@ func (c *connection) probeReplicas(ctx context.Context) {
 				if isLeader = answer.status.IsLeader; !isLeader {
 					return
 				}
-			case leader != "" && leader != c.replica.name &&
+			case leader != "" && (leader != c.replica.name || c.servesOnFollower && !isLeader) &&
 				(isLeader || time.Since(startedAt) > 2*answer.latency+probeMargin):
 				cause := ir.Errorf(ir.CodeUnavailable, "replica %s is silent, and %s leads", c.replica.name, leader)
 				c.cancel(&replicaError{cause: cause, leader: leader, silent: true})

@@ -67,6 +67,7 @@ func TestSilentStreamFailsOverOnlyOnEvidence(t *testing.T) {
 	}{
 		"hung":          {probedReplica{silence: 2 * time.Second, isHung: true}, "A-r3", "A-r3"},
 		"deposed":       {probedReplica{silence: 2 * time.Second, isHung: true, status: leading}, "A-r3", "A-r3"},
+		"cut leader":    {probedReplica{silence: 2 * time.Second, isHung: true}, "A-r1", "A-r2"},
 		"slow leader":   {probedReplica{silence: time.Second, status: leading}, "A-r1", "A-r1"},
 		"during a vote": {probedReplica{silence: time.Second}, "", "A-r1"},
 	} {

@@ -177,10 +177,10 @@ func main() {
 		overheads[max(period, 0)] = append(overheads[max(period, 0)], seen.(time.Time).Sub(sent.sentAt)-finality)
 		maxAnswer = max(maxAnswer, sent.answeredAt.Sub(sent.sentAt)-finality)
 	}
-	fmt.Print("overhead in ms, as median/maximum before and after each fault:")
+	fmt.Print("overhead in ms, as p50/p90/maximum before and after each fault:")
 	for _, period := range overheads {
 		slices.Sort(period)
-		fmt.Printf(" %d/%d", period[len(period)/2].Milliseconds(), period[len(period)-1].Milliseconds())
+		fmt.Printf(" %d/%d/%d", period[len(period)/2].Milliseconds(), period[len(period)*9/10].Milliseconds(), period[len(period)-1].Milliseconds())
 	}
 	fmt.Printf("; latest callback %d\n", maxAnswer.Milliseconds())
 }

@@ -12,6 +12,7 @@ const MAX_TIMEOUT_EXTENSIONS = 8;
 /** Node.js counts queued request bodies, and refuses responses above its default of 10 MB. */
 const MAX_SESSION_MEGABYTES = 1024;
 const END_STREAM_FLAG = 2;
+const LEADER_HEADER = "hopgate-leader";
 const [RETRY_AFTER_FIELD, RETRY_QUEUE_FIELD, RETRY_DESTINATIONS_FIELD] = [5, 7, 8];
 /** OpenSSL's codes for a certificate of another authority. */
 const UNTRUSTED_CODES: unknown[] = ["UNABLE_TO_VERIFY_LEAF_SIGNATURE", "CERT_SIGNATURE_FAILURE"];
@@ -74,6 +75,8 @@ export class Endpoint {
   #connection: { session: ClientHttp2Session; ready: Promise<unknown> } | undefined;
   /** Counts the chunks of all successful responses. */
   #receivedChunkCount = 0;
+  /** The leader that the replica named in its last answer to a read, or "". */
+  leaderName = "";
 
   constructor(
     readonly name: string,
@@ -138,7 +141,11 @@ export class Endpoint {
       isSent = true;
       let status: unknown;
       const errorChunks: Buffer[] = [];
-      stream.once("response", (headers: IncomingHttpHeaders) => (status = headers[":status"])).end(body);
+      stream.once("response", (headers: IncomingHttpHeaders) => {
+        status = headers[":status"];
+        this.leaderName = String(headers[LEADER_HEADER] ?? this.leaderName);
+      });
+      stream.end(body);
       for await (const chunk of stream as AsyncIterable<Buffer>) {
         clearTimeout(watchdog);
         if (status === 200) {

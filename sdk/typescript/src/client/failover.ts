@@ -4,6 +4,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { checkRule, HopgateError } from "../verifier/errors.js";
 import type { Confirmation } from "./confirmation.js";
 import { CertificateError, type Endpoint, ReplicaError } from "./endpoint.js";
+import { LatencyMonitor } from "./latency-monitor.js";
 import { RequestLimiter } from "./limiter.js";
 
 const RETRYABLE_CODES = ["not_leader", "unavailable", "overloaded", "rate_limited"];
@@ -11,6 +12,8 @@ const BACKOFF_STEP_MS = 10;
 const MAX_BACKOFF_MS = 200;
 const MAX_OVERLOAD_DELAY_MS = 500;
 const MAX_TIMEOUT_FACTOR = 8;
+/** No ledger has a revision above it, so the answer is small. */
+const LATENCY_REQUEST = { after: String(2n ** 63n) };
 /** Together they stay below the 1,000 streams of a connection. */
 const [MAX_CONCURRENT_WRITES, MAX_CONCURRENT_INBOX_CALLS, MAX_CONCURRENT_READS] = [768, 16, 192];
 
@@ -44,6 +47,8 @@ export interface PollResult {
   isConfirmed: boolean;
 }
 
+type Role = "leader" | "reader";
+
 interface CallHooks {
   /** Its exception ends the call. */
   onFailure?: (error: ReplicaError) => void;
@@ -63,8 +68,13 @@ class QueueRefusal extends Error {
 
 /** The replicas of one ledger. */
 export class ReplicaSet {
-  /** The index of the replica that is tried first. */
-  #preferredIndex = 0;
+  /** The indices of the replicas that writes, and that reads and streams, try first. */
+  readonly #preferred = { leader: 0, reader: 0 };
+  /** The last leader that a read has named. */
+  #leaderName = "";
+  readonly #monitors: LatencyMonitor[] = [];
+  #pendingWriteCount = 0;
+  #writeWatchdog: NodeJS.Timeout | undefined;
   readonly #writes = new RequestLimiter(MAX_CONCURRENT_WRITES, isRetryable);
   /**
    * The writes that wait for a congested queue, by its name. They have a slot of `#writes` only during a try, and so delay no write to
@@ -86,8 +96,56 @@ export class ReplicaSet {
     private readonly closed: AbortSignal,
   ) {}
 
-  #selectEndpoint(): Endpoint {
-    const endpoint = this.getEndpoints()[this.#preferredIndex];
+  #callBriefly(endpoint: Endpoint | undefined, method: string, request: object): Promise<unknown> {
+    checkRule(endpoint && !this.closed.aborted, "closed", "the client is closed");
+    // A timeout drops the connection, which other requests share.
+    return endpoint.call(method, request, this.timeouts.failoverTimeoutMs * MAX_TIMEOUT_FACTOR);
+  }
+
+  /** Moves all requests to a new leader. A known one does not undo a failover, because the client may be unable to reach it. */
+  #observeLeader({ leaderName }: Endpoint): void {
+    if (leaderName === this.#leaderName) return;
+    const index = this.getEndpoints().findIndex(({ name }) => name === leaderName);
+    if (index >= 0) [this.#leaderName, this.#preferred.leader, this.#preferred.reader] = [leaderName, index, index];
+  }
+
+  #getMonitor(index: number): LatencyMonitor | undefined {
+    const askReplica = async (asked: number) => this.#callBriefly(this.getEndpoints()[asked], "ListRevisions", LATENCY_REQUEST);
+    if (this.#monitors.length === 0) this.#monitors.push(...this.getEndpoints().map((_, own) => new LatencyMonitor(own, this.#monitors, askReplica)));
+    return this.#monitors[index];
+  }
+
+  async #checkLatency(index: number): Promise<void> {
+    const replacement = await this.#getMonitor(index)?.checkLatency();
+    if (replacement !== undefined && this.#preferred.reader === index) this.#preferred.reader = replacement;
+  }
+
+  /** A write is silent for the finality delay. So while one is pending, this drops the connection to a leader that is silent and replaced. */
+  async #watchWrite<T>(answer: Promise<T>): Promise<T> {
+    if (this.#pendingWriteCount++ === 0)
+      this.#writeWatchdog = setInterval(() => void this.#checkLeader(), this.timeouts.failoverTimeoutMs / 2).unref();
+    try {
+      return await answer;
+    } finally {
+      if (--this.#pendingWriteCount === 0) clearInterval(this.#writeWatchdog);
+    }
+  }
+
+  async #checkLeader(): Promise<void> {
+    const leader = this.getEndpoints()[this.#preferred.leader];
+    const readLeaderName = async (asked?: Endpoint) => ((await this.#callBriefly(asked, "GetReplicaStatus", {})) as { leader?: string }).leader;
+    const state = { hasAnswered: false };
+    const answered = readLeaderName(leader)
+      .catch(() => undefined)
+      .then(() => (state.hasAnswered = true));
+    if (await Promise.race([answered, sleep(this.timeouts.failoverTimeoutMs / 2, false, { ref: false })])) return;
+    const peers = this.getEndpoints().filter((peer) => peer !== leader);
+    const name = await Promise.any(peers.map(readLeaderName)).catch(() => undefined);
+    if (name && name !== leader?.name && !state.hasAnswered) leader?.close();
+  }
+
+  #selectEndpoint(role: Role): Endpoint {
+    const endpoint = this.getEndpoints()[this.#preferred[role]];
     checkRule(endpoint && !this.closed.aborted, "closed", "the client is closed");
     return endpoint;
   }
@@ -99,9 +157,11 @@ export class ReplicaSet {
 
   /** Prefers the hinted leader or the next replica, unless a concurrent request has moved on already, and backs off. */
   async #recordFailure(failed: Endpoint, error: HopgateError, failureCount: number): Promise<void> {
-    if (this.getEndpoints()[this.#preferredIndex] === failed) {
-      const leaderIndex = this.getEndpoints().findIndex(({ name }) => error instanceof ReplicaError && name === error.leader);
-      this.#preferredIndex = leaderIndex >= 0 ? leaderIndex : (this.#preferredIndex + 1) % this.getEndpoints().length;
+    const endpoints = this.getEndpoints();
+    const leaderIndex = endpoints.findIndex(({ name }) => error instanceof ReplicaError && name === error.leader);
+    for (const role of ["leader", "reader"] as const) {
+      if (endpoints[this.#preferred[role]] === failed)
+        this.#preferred[role] = leaderIndex >= 0 ? leaderIndex : (this.#preferred[role] + 1) % endpoints.length;
     }
     if (error.code === "unavailable") this.startDiscovery();
     await sleep(Math.min(failureCount * BACKOFF_STEP_MS, MAX_BACKOFF_MS));
@@ -115,9 +175,13 @@ export class ReplicaSet {
       deadline += performance.now() - queuedAt;
       let endpoint: Endpoint | undefined;
       try {
-        endpoint = this.#selectEndpoint();
+        const isWrite = method === "Submit";
+        endpoint = this.#selectEndpoint(isWrite ? "leader" : "reader");
         const answer = endpoint.call(method, request, this.#getTimeout(failureCount) + delayMs);
-        return await this.confirmation.checkAnswer(endpoint.name, answer).finally(releaseSlot);
+        const isWatched = delayMs > this.timeouts.failoverTimeoutMs;
+        const response = await this.confirmation.checkAnswer(endpoint.name, isWatched ? this.#watchWrite(answer) : answer).finally(releaseSlot);
+        if (!isWrite) this.#observeLeader(endpoint);
+        return response;
       } catch (error) {
         if (!endpoint) {
           releaseSlot?.();
@@ -156,11 +220,9 @@ export class ReplicaSet {
     await new Promise((resolve) => {
       timer = setTimeout(resolve, this.timeouts.failoverTimeoutMs);
       const visits = this.getEndpoints().map(async (endpoint) => {
-        await visit((method, request) => {
-          this.closed.throwIfAborted();
-          // A timeout drops the connection, which other requests share.
-          return endpoint.call(method, request, this.timeouts.failoverTimeoutMs * MAX_TIMEOUT_FACTOR);
-        });
+        await visit((method, request) => this.#callBriefly(endpoint, method, request));
+        const leaderIndex = this.getEndpoints().findIndex(({ name }) => name === endpoint.leaderName);
+        if (leaderIndex >= 0) this.#preferred.leader = leaderIndex; // The first write then waits for no other replica.
         if (++answerCount === threshold) this.confirmation.recordPoll(startedAt);
         if (answerCount > this.getEndpoints().length / 2) resolve(undefined);
       });
@@ -214,7 +276,9 @@ export class ReplicaSet {
     const untrusted = new Set<string>();
     for (let failureCount = 0; ; failureCount++) {
       signal?.throwIfAborted();
-      const endpoint = this.#selectEndpoint();
+      const [index, endpoint] = [this.#preferred.reader, this.#selectEndpoint("reader")];
+      const monitor = this.#getMonitor(index);
+      const moveCount = monitor?.moveCount;
       let firstMessageAt: number | undefined;
       try {
         for await (const message of endpoint.follow(method, buildRequest(), this.#getTimeout(failureCount))) {
@@ -223,7 +287,10 @@ export class ReplicaSet {
           firstMessageAt ??= performance.now();
           signal?.throwIfAborted();
           yield message;
+          void this.#checkLatency(index);
+          if (monitor?.moveCount !== moveCount) break;
         }
+        failureCount = -1; // A move is no failure.
       } catch (error) {
         if (!isRetryable(error)) throw error;
         if (error instanceof CertificateError && untrusted.add(endpoint.name).size > this.getEndpoints().length / 2) {
