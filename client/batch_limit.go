@@ -27,8 +27,8 @@ func (s destinationSet) countOperations(values []ir.Operation) (count int) {
 // batchLimit bounds the operations to destinations in the next transaction.
 type batchLimit struct {
 	destinations destinationSet
-	// The transaction has none of them before delay has passed, and then at most count.
-	delay time.Duration
+	// They wait until dueAt, and a transaction has at most count of them.
+	dueAt time.Time
 	count int
 	// isPace is set if the limit replaces the batchTimer for its destinations.
 	isPace bool
@@ -41,18 +41,18 @@ func (p *Producer) listBatchLimits(now time.Time) (limits batchLimits) {
 	duration := p.window.paces.getBatchDuration()
 	for _, active := range p.window.paces.listActive(now) {
 		limits = append(limits, batchLimit{
-			destinations: active.destinations, delay: active.nextBatchAt.Sub(now), count: active.getOperationCount(duration, now), isPace: true,
+			destinations: active.destinations, dueAt: active.nextBatchAt, count: active.getOperationCount(duration, now), isPace: true,
 		})
 	}
 	if t := &p.throttle; t.rate > 0 { // Half of a burst of one second is left to jitter.
-		limits = append(limits, batchLimit{destinations: t.destinations, delay: t.nextLimitedAt.Sub(now), count: (t.rate + 1) / 2})
+		limits = append(limits, batchLimit{destinations: t.destinations, dueAt: t.nextLimitedAt, count: (t.rate + 1) / 2})
 	}
 	return limits
 }
 
 func (l batchLimits) holdsDestination(destination ir.LedgerID) bool {
 	for _, limit := range l {
-		if (limit.delay > 0 || limit.count == 0) && limit.destinations.hasDestination(destination) {
+		if limit.count == 0 && limit.destinations.hasDestination(destination) {
 			return true
 		}
 	}
@@ -67,20 +67,31 @@ func (l batchLimits) chargeOperation(destination ir.LedgerID) {
 	}
 }
 
-// getBatchDelay returns how long the next transaction waits for limits and for timer. The queue must not be empty.
+func getLaterTime(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+// getBatchDelay sets each missing destinationQueue.dueAt, and returns how long the next transaction waits for those and
+// for timer. The queue must not be empty.
 func (p *Producer) getBatchDelay(limits batchLimits, timer *batchTimer, now time.Time) time.Duration {
 	minDelay, readyCount, readyBytes := time.Hour, 0, 0
 	for _, candidate := range p.queue.queues {
 		if len(candidate.operations) == 0 {
 			continue
 		}
-		var delay time.Duration
-		isPaced := false
+		dueAt, isPaced := now, false
 		for _, limit := range limits {
 			if limit.destinations.hasDestination(candidate.destination) {
-				delay, isPaced = max(delay, limit.delay), isPaced || limit.isPace
+				dueAt, isPaced = getLaterTime(dueAt, limit.dueAt), isPaced || limit.isPace
 			}
 		}
+		if candidate.dueAt.IsZero() {
+			candidate.dueAt = dueAt
+		}
+		delay := max(candidate.dueAt.Sub(now), 0)
 		if delay == 0 && !isPaced {
 			readyCount, readyBytes = readyCount+len(candidate.operations), readyBytes+candidate.bytes
 			delay = timer.getDelay(now, len(p.window.transactions) == 0)

@@ -176,3 +176,26 @@ func TestProducerKeepsOrderPerDestinationUnderSeededRefusals(t *testing.T) {
 		})
 	}
 }
+
+// C and D use the two paces at different times, so those are never due together.
+func TestDestinationBehindTwoQueuesIsNotStarved(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		refusals := [][]string{{"B", "C"}, {"B", "D"}}
+		ledger, sdk := startLedgerWithDestinations(t, func(transaction *ir.ClientTransaction) (chosen fault) {
+			if len(refusals) > 0 && countSendsTo(transaction, "B") > 0 && countSendsTo(transaction, refusals[0][1]) > 0 {
+				chosen = fault{refusal: ir.CodeOverloaded, retryAfterMs: 25, retryRate: 10_000, retryDestinations: refusals[0]}
+				refusals = refusals[1:]
+			}
+			return chosen
+		})
+		producer := newProducer(t, sdk, client.ProducerOptions{})
+		for index := range 1000 {
+			for _, destination := range []string{"B", "C", "D"} {
+				mustSucceed(t, producer.Send(t.Context(), newMessageTo(destination, index), func(ir.MessageID, error) {}))
+			}
+			if time.Sleep(5 * time.Millisecond); len(ledger.getPayloads()) < 3*(index-30) {
+				t.Fatalf("%d of %d messages are saved, expected all but those of the last 150 ms", len(ledger.getPayloads()), 3*(index+1))
+			}
+		}
+	})
+}

@@ -63,13 +63,14 @@ func (t *paceTable) recordRefusal(refusal *ir.Error, values []ir.Operation, curr
 	added := &pace{refusal: refusal, initialRate: float64(refusal.RetryRate), resumeAt: resumeAt, nextBatchAt: resumeAt}
 	destinations := destinationSet{}
 	for _, value := range values {
-		if send, isSend := value.(*ir.Send); isSend && !destinations[send.Destination] && isRefusedDestination(refusal, current, send.Destination) {
+		if send, isSend := value.(*ir.Send); isSend && refusal.RetryScope != nil && !destinations[send.Destination] &&
+			slices.Contains(refusal.RetryScope.Destinations, current.GetLedgerName(send.Destination)) {
 			destinations[send.Destination] = true
 		}
 	}
-	if isScoped = refusal.RetryScope != nil && len(destinations) > 0; isScoped {
+	if isScoped = len(destinations) > 0; isScoped {
 		added.queue, added.destinations = refusal.RetryScope.Queue, destinations
-		added.initialRate *= float64(destinations.countOperations(values)) / float64(len(values))
+		added.initialRate = max(added.initialRate*float64(destinations.countOperations(values))/float64(len(values)), 1)
 	}
 	isSameQueue := func(p *pace) bool { return p.queue == added.queue && (p.destinations != nil) == isScoped }
 	if index := slices.IndexFunc(t.listActive(now), isSameQueue); index < 0 {
@@ -81,16 +82,12 @@ func (t *paceTable) recordRefusal(refusal *ir.Error, values []ir.Operation, curr
 	return isScoped
 }
 
-func isRefusedDestination(refusal *ir.Error, current *registry.Registry, destination ir.LedgerID) bool {
-	return refusal.RetryScope == nil || slices.Contains(refusal.RetryScope.Destinations, current.GetLedgerName(destination))
-}
-
 // recordBatch delays the destinations of each pace that values count against.
 func (t *paceTable) recordBatch(values []ir.Operation, now time.Time) {
 	for _, p := range t.listActive(now) {
 		if count := p.destinations.countOperations(values); count > 0 {
 			duration := time.Duration(float64(count) / p.getRate(now) * float64(time.Second))
-			p.nextBatchAt = now.Add(max(duration, t.getBatchDuration()/2))
+			p.nextBatchAt = getLaterTime(getLaterTime(now, p.nextBatchAt).Add(duration), now.Add(t.getBatchDuration()/2))
 		}
 	}
 }
@@ -150,19 +147,17 @@ func (p *Producer) checkOverload(destination ir.LedgerID) *ir.Error {
 			return active.refusal
 		}
 	}
-	if w.lastOverload != nil && now.Sub(w.overloadAt) < overloadMemory && p.isOldestOverdue(destination) &&
-		isRefusedDestination(w.lastOverload, p.client.Registry(), destination) {
+	if w.lastOverload != nil && now.Sub(w.overloadAt) < overloadMemory && p.isOldestOverdue(destination) {
 		return w.lastOverload
 	}
 	return nil
 }
 
-// isOldestOverdue reports whether the oldest operation ahead of a send to destination has waited maxAnswerDelay beyond
-// the finality delay.
+// isOldestOverdue reports whether the oldest transaction, or the oldest queued send to destination, has waited
+// maxAnswerDelay beyond the finality delay.
 func (p *Producer) isOldestOverdue(destination ir.LedgerID) bool {
-	ahead := p.queue.openQueue(destination).operations
-	if len(p.window.transactions) > 0 {
-		ahead = p.window.transactions[0].operations
-	}
-	return len(ahead) > 0 && time.Since(ahead[0].acceptedAt) > p.client.Registry().GetLedger(p.ledger).FinalityDelay.Std()+maxAnswerDelay
+	timeout := p.client.Registry().GetLedger(p.ledger).FinalityDelay.Std() + maxAnswerDelay
+	queued, transactions := p.queue.openQueue(destination).operations, p.window.transactions
+	return len(queued) > 0 && time.Since(queued[0].acceptedAt) > timeout ||
+		len(transactions) > 0 && time.Since(transactions[0].createdAt) > timeout
 }

@@ -67,7 +67,7 @@ func (p *Producer) chargeSendRate(batch *transaction, now time.Time) {
 	t := &p.throttle
 	if t.rate > 0 {
 		if count := t.destinations.countOperations(batch.Operations); count > 0 {
-			t.nextLimitedAt = now.Add(time.Duration(count) * time.Second / time.Duration(t.rate))
+			t.nextLimitedAt = getLaterTime(now, t.nextLimitedAt).Add(time.Duration(count) * time.Second / time.Duration(t.rate))
 		}
 	}
 	if limit := p.getRateLimit(); limit > 0 && (t.hasLinkShareRefusal || slices.ContainsFunc(batch.Operations, isOrderedSend)) {

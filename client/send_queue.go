@@ -4,6 +4,7 @@ import (
 	"container/heap"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -23,6 +24,9 @@ type destinationQueue struct {
 	destination ir.LedgerID
 	operations  []*operation
 	bytes       int
+	// dueAt is when the limits of destination allow its next operations, or zero until that is known. The transactions of
+	// other destinations do not postpone it, because two limits might otherwise never be due together.
+	dueAt time.Time
 }
 
 func getDestination(value ir.Operation) ir.LedgerID {
@@ -66,8 +70,10 @@ func (q *sendQueue) requeueOperations(operations []*operation) {
 		prefixes[owner] = append(prefixes[owner], requeued)
 		q.addToTotals(owner, requeued, 1)
 	}
-	for owner, prefix := range prefixes {
-		owner.operations = append(prefix, owner.operations...)
+	for _, owner := range q.queues {
+		if owner.dueAt = (time.Time{}); len(prefixes[owner]) > 0 { // Their refusal may have changed any limit.
+			owner.operations = append(prefixes[owner], owner.operations...)
+		}
 	}
 }
 
@@ -106,10 +112,17 @@ func (q *sendQueue) iterateHeads() iter.Seq[*operation] {
 }
 
 // takeOperations offers the operations to tryTake, oldest first, and removes them until it returns false. It skips the
-// destinations for which isHeld is true by then.
-func (q *sendQueue) takeOperations(isHeld func(ir.LedgerID) bool, tryTake func(*operation) bool) {
-	isEmpty := func(owner *destinationQueue) bool { return len(owner.operations) == 0 }
-	remaining := queueHeap(slices.DeleteFunc(slices.Clone(q.queues), isEmpty))
+// destinations that are not due at now, and those for which isHeld is true by then.
+func (q *sendQueue) takeOperations(now time.Time, isHeld func(ir.LedgerID) bool, tryTake func(*operation) bool) {
+	remaining := make(queueHeap, 0, len(q.queues))
+	for _, candidate := range q.queues {
+		if candidate.dueAt.After(now) {
+			continue
+		}
+		if candidate.dueAt = (time.Time{}); len(candidate.operations) > 0 {
+			remaining = append(remaining, candidate)
+		}
+	}
 	for heap.Init(&remaining); len(remaining) > 0; {
 		oldest := remaining[0]
 		if isHeld(oldest.destination) {
@@ -121,7 +134,7 @@ func (q *sendQueue) takeOperations(isHeld func(ir.LedgerID) bool, tryTake func(*
 		}
 		q.addToTotals(oldest, oldest.operations[0], -1)
 		oldest.operations[0] = nil
-		if oldest.operations = oldest.operations[1:]; isEmpty(oldest) {
+		if oldest.operations = oldest.operations[1:]; len(oldest.operations) == 0 {
 			oldest.operations = nil
 			heap.Pop(&remaining)
 		} else {

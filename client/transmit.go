@@ -36,7 +36,7 @@ func (p *Producer) takeBatch(limits batchLimits, now time.Time) *transaction {
 	if len(limits) == 0 {
 		batch.operations = make([]*operation, 0, maxCount)
 	}
-	p.queue.takeOperations(limits.holdsDestination, func(queued *operation) bool {
+	p.queue.takeOperations(now, limits.holdsDestination, func(queued *operation) bool {
 		if len(batch.operations) == maxCount || batch.size > 0 && batch.size+queued.size > maxBatchBytes || !p.admitOperation(queued, batch) {
 			return false
 		}

@@ -24,8 +24,8 @@ type transaction struct {
 	signing sync.Once
 	// tag is of the latest transmission, or 0 if the transaction waits for another one.
 	tag uint64
-	// transmittedAt is the time of the latest transmission.
-	transmittedAt time.Time
+	// transmittedAt is the time of the latest transmission, and createdAt that of push.
+	transmittedAt, createdAt time.Time
 	// unrefusedCount counts the transmissions that the ledger may have applied.
 	unrefusedCount int
 	// results is the ledger's final answer, and refusal its refusal of the whole transaction.
@@ -93,7 +93,7 @@ func (w *window) push(added *transaction) {
 	if len(w.transactions) == 0 {
 		w.hasFence, w.hasPausedFence = false, false
 	}
-	added.Producer = w.producer
+	added.Producer, added.createdAt = w.producer, time.Now()
 	added.Sequence = w.lastSequence + 1
 	added.Acknowledged = w.getAcknowledged()
 	w.transactions = append(w.transactions, added)
