@@ -12,7 +12,7 @@ const (
 	// The capacity falls by a factor of e per capacityDecayArea: the integral over time of idleExcess plus the delay above the
 	// target. A gap between two samples counts for at most maxDecayInterval, because a stall says nothing about the capacity.
 	capacityDecayArea, idleExcess, maxDecayInterval = 15.0, 0.5, 1.0
-	maxHistoryLength                                = 2 * ir.Minute
+	meanWindow, maxHistoryLength                    = 20 * ir.Second, 2 * ir.Minute
 )
 
 // estimator computes how long a source's messages wait in one queue. The queue's delay says which of the source's
@@ -77,11 +77,16 @@ func (e *estimator) estimateWait(now ir.Time) float64 {
 	return max(wait, 0)
 }
 
-// advance drops the admissions that no sample needs, and reports whether any remain.
+// getMeanRate returns the admitted cost per second of the last meanWindow, or of a shorter record.
+func (e *estimator) getMeanRate(now ir.Time) float64 {
+	return e.admitted.getRate(min(max(now.Sub(e.admitted.totals[0].time), historyResolution), meanWindow), now)
+}
+
+// advance drops the admissions that no rate needs, and reports whether any remain.
 func (e *estimator) advance(now ir.Time) (hasAdmissions bool) {
 	h := &e.admitted
 	h.addCost(0, now)
-	h.totals = h.totals.getFrom(max(e.getPosition(e.samples[0]).Add(-rateWindow), now.Add(-maxHistoryLength)))
+	h.totals = h.totals.getFrom(max(min(e.getPosition(e.samples[0]).Add(-rateWindow), now.Add(-meanWindow)), now.Add(-maxHistoryLength)))
 	e.recentCost = max(h.getRate(rateWindow, now)*toSeconds(rateWindow), 0)
 	return h.total != h.totals[0].value
 }

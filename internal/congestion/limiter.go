@@ -33,6 +33,9 @@ const (
 	quietTimeout, releaseTimeout ir.Duration = 1200, 3000
 	// A limit ends after limitTimeout plus its reach without a late hint or a refusal, so a relapse meets it at once.
 	limitTimeout = 10 * ir.Second
+	// A message costs most of its CPU about 10 s after its admission, so a probe would overshoot for that long. A limit of
+	// KindCPU stays below maxCPUProbeRatio times the mean rate of meanWindow, until it has had no delay for cpuProbeTimeout.
+	maxCPUProbeRatio, cpuProbeTimeout = 1.25, 25 * ir.Second
 )
 
 // limiter is a source's state about one queue, while it sends towards that queue or has its hints.
@@ -180,6 +183,9 @@ func (l *limiter) advance(hasHint bool, now ir.Time) (isNeeded bool) {
 	case quietDuration > quietTimeout:
 		responseCount := toSeconds(quietDuration) / (drainTime + min(l.reach+probeAgeFraction*toSeconds(l.lateAt.Sub(l.startedAt)), maxProbeDelay))
 		l.rate = min(l.rate*math.Exp(probeRate*responseCount*toSeconds(now.Sub(l.advancedAt))), maxRate)
+	}
+	if l.ownHint.Kind == KindCPU && now.Sub(l.lateAt) < cpuProbeTimeout {
+		l.rate = min(l.rate, max(maxCPUProbeRatio*l.getMeanRate(now), l.share, minRate))
 	}
 	l.advancedAt = now
 	return l.estimator.advance(now) || l.rate > 0 || now.Sub(l.hintedAt) < releaseTimeout

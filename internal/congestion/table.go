@@ -12,8 +12,6 @@ import (
 const (
 	// MaxReach is the longest time to a queue at which a limit still has a timely effect. A challenge window exceeds it.
 	MaxReach = 30 * ir.Second
-	// MinCPUReach is the least reach of KindCPU. A message costs most of its CPU 2 to 30 s after its admission.
-	MinCPUReach = 6 * ir.Second
 	// minCauseFraction is the part of an apply delay from which the commit delay explains it.
 	minCauseFraction = 7.0 / 8
 	// rateLimitFraction leaves a part of a link's rate_limit to acknowledgements and resends.

@@ -230,17 +230,18 @@ func TestQueueWithoutAdmissionsOrHintsIsForgotten(t *testing.T) {
 	m.addClient(m.addSource(500), m.addServer(5, newConstant(1000)), newStep(0, 2000, 0, 15))
 	m.run(20 * ir.Second)
 	table := &m.sources[0].table
-	for now := table.now; now < modelStart.Add(45*ir.Second); now = now.Add(500) {
+	for now := table.now; now < modelStart.Add(60*ir.Second); now = now.Add(500) {
 		table.Advance(now)
 	}
 	expectAtMost(t, "the number of limiters", float64(len(table.limiters)), 0)
 }
 
 // The delay of KindCPU is capped, so it need not grow.
-func TestLimitOfTheCPUEndsSoonAfterItsLastHint(t *testing.T) {
+func TestLimitOfTheCPURisesSlowlyAndEndsWithinHalfAMinute(t *testing.T) {
 	const offeredCost, lateFrom, lateUntil = 200.0, 10 * ir.Second, 40 * ir.Second
 	var table Table
 	var lastRefusal ir.Duration
+	var admitted admittedHistory
 	queue := Queue{Kind: KindCPU, Ledger: 1}
 	for elapsed := ir.Duration(0); elapsed < 90*ir.Second; elapsed += modelStep {
 		now := modelStart.Add(elapsed)
@@ -252,14 +253,18 @@ func TestLimitOfTheCPUEndsSoonAfterItsLastHint(t *testing.T) {
 			table.SetHints(1, hints, now)
 			table.Advance(now)
 		}
-		if loads := []Load{{Queue: queue, Cost: offeredCost, Reach: MinCPUReach}}; table.Check("client", loads, now) == nil {
+		if loads := []Load{{Queue: queue, Cost: offeredCost, Reach: 500}}; table.Check("client", loads, now) == nil {
 			table.Charge("client", loads, now)
+			admitted.addCost(offeredCost, now)
 		} else {
 			lastRefusal = elapsed
 		}
+		if elapsed == lateUntil+15*ir.Second {
+			expectAtMost(t, "the rate 15 s after the last hint", admitted.getRate(rateWindow, now), 1.5*admitted.getRate(meanWindow, now))
+		}
 	}
-	expectAtLeast(t, "the last refusal", toSeconds(lastRefusal), toSeconds(lateUntil)-5)
-	expectAtMost(t, "the last refusal", toSeconds(lastRefusal), toSeconds(lateUntil)+20)
+	expectAtLeast(t, "the last refusal", toSeconds(lastRefusal), toSeconds(lateUntil)+15)
+	expectAtMost(t, "the last refusal", toSeconds(lastRefusal), toSeconds(lateUntil)+30)
 }
 
 func TestLateCommitIsNotNamedAsALateApply(t *testing.T) {

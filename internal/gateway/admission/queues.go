@@ -183,8 +183,7 @@ func (c *Controller) listLoads(paths pathLoads) (loads []congestion.Load) {
 			addStage(congestion.KindApply, ledger.ID, 0, 0)
 		}
 		addLedger(c.parts.Block.Ledger)
-		cpu := congestion.Queue{Kind: congestion.KindCPU, Ledger: c.parts.Block.LedgerID}
-		addLoad(congestion.Load{Queue: cpu, Cost: load.cost, Reach: max(reach, congestion.MinCPUReach)})
+		addStage(congestion.KindCPU, c.parts.Block.LedgerID, 0, 0)
 		for _, link := range load.path.Links() {
 			profile := c.parts.Block.Registry.GetProfile(link)
 			if profile == nil {
