@@ -59,6 +59,8 @@ type modelClient struct {
 	server int
 
 	producer *modelProducer
+	// isResends makes the cost that of the source's resends, which no limit refuses. isUnrecorded hides it from the table.
+	isResends, isUnrecorded bool
 
 	admitted, refused []point
 }
@@ -207,6 +209,12 @@ func (m *model) submitTransaction(source *modelSource, client *modelClient, now 
 	var loads []Load
 	for queue, fraction := range client.fractions {
 		loads = append(loads, Load{Queue: queue, Cost: fraction * cost, Reach: source.reach})
+	}
+	if client.isResends {
+		if !client.isUnrecorded {
+			source.table.RecordResends(loads, now)
+		}
+		loads = nil
 	}
 	if refusal := source.table.Check(client.name, loads, now); refusal != nil {
 		if p := client.producer; p != nil {

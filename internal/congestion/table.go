@@ -224,6 +224,18 @@ func (t *Table) Charge(client string, loads []Load, now ir.Time) (isLimited bool
 	return isLimited
 }
 
+// RecordResends counts loads in the estimates of their queues, so that a queue that serves them does not seem to have lost
+// that capacity. They are no client's debt, because their own pace yields to a queue first. Only a leader's table records them.
+func (t *Table) RecordResends(loads []Load, now ir.Time) {
+	for _, load := range loads {
+		if load.Kind != KindRateLimit && now.Sub(t.now) <= releaseTimeout {
+			l := t.openLimiter(load.Queue, now)
+			l.receiver = load.Receiver
+			l.estimator.addLoad(load, now)
+		}
+	}
+}
+
 // ListQueues returns the queues for which the source refuses transactions, and those that are late enough for a limit.
 // The table of a former leader has none.
 func (t *Table) ListQueues(now ir.Time) (statuses []Status) {

@@ -120,6 +120,7 @@ func Open(config Config, store statemachine.Store) (*Gateway, error) {
 		Block: g.block, Decoder: g.decoder, Restore: g.restore, Links: g.links, Producers: g.producers,
 		Revisions: g.revisions, Witness: g.witness, Paths: g.source,
 	}, config.DrawSample)
+	g.source.SetResendObserver(g.admission.AddResend)
 	return g, nil
 }
 

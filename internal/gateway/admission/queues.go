@@ -28,6 +28,8 @@ type queueView struct {
 	meters map[ir.LinkID]*congestion.Meter
 	// charged has what the pending transactions were charged under a limit, or for their calls.
 	charged map[transactionKey]pathLoads
+	// resends has those of the current block.
+	resends pathLoads
 	// lastCalls has the sends of the last applied call of each client and application. They predict those of the next.
 	lastCalls map[callKey]pathLoads
 }
@@ -152,6 +154,25 @@ func (c *Controller) correctLoads(transaction *ir.ClientTransaction, response []
 		}
 	}
 	view.limits.Charge(client, c.listLoads(difference), max(c.view.now, c.parts.Block.Time))
+}
+
+// AddResend counts a resend until RecordResends.
+func (c *Controller) AddResend(path ir.Path, payloadSize int) {
+	c.view.queues.resends.addLoad(pathLoad{path: path, count: 1, cost: congestion.GetCost(payloadSize)})
+}
+
+// RecordResends tells the limits of the block's resends, which have their finality delay behind them.
+func (c *Controller) RecordResends() {
+	view, finalityDelay := &c.view.queues, c.parts.Block.Ledger.FinalityDelay
+	if len(view.resends.loads) == 0 {
+		return
+	}
+	loads := c.listLoads(view.resends)
+	for index := range loads {
+		loads[index].Reach = max(loads[index].Reach-finalityDelay, 0)
+	}
+	view.limits.RecordResends(loads, max(c.view.now, c.parts.Block.Time.Add(finalityDelay)))
+	view.resends = pathLoads{}
 }
 
 // listLoads returns one Load for each queue on paths, with the mean reach.

@@ -234,7 +234,9 @@ func (s *Scheduler) resendMessage(stream *Stream, group *Group, f *flight, messa
 		}
 		return false
 	}
-	s.takeTokens(group.Owner, f, path, message)
+	if s.takeTokens(group.Owner, f, path, message); s.ObserveResend != nil {
+		s.ObserveResend(path, len(message.Payload))
+	}
 	if next.Attempt = attempt; isNew {
 		s.addSentFlight(group, next)
 	}

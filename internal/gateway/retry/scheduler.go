@@ -74,6 +74,9 @@ type Stream struct {
 
 // Scheduler routes and repeats the messages of a ledger's streams.
 type Scheduler struct {
+	// ObserveResend, if set, gets each resend. It must change no replicated state.
+	ObserveResend func(path ir.Path, payloadSize int)
+
 	block *block.Context
 	state *State
 	// streams is in order of creation.

@@ -39,6 +39,11 @@ func (s *Source) ApplyLoadReport(report *ir.LoadReport) {
 // GetLoadReport returns the last applied report, which the caller must not modify.
 func (s *Source) GetLoadReport() *ir.LoadReport { return s.retry.GetLoadReport() }
 
+// SetResendObserver sets retry.Scheduler.ObserveResend.
+func (s *Source) SetResendObserver(observe func(path ir.Path, payloadSize int)) {
+	s.retry.ObserveResend = observe
+}
+
 // ListSuspectedLinks returns the links that the source avoids because of its own timeouts.
 func (s *Source) ListSuspectedLinks(now ir.Time) []ir.LinkID { return s.retry.ListSuspectedLinks(now) }
 
