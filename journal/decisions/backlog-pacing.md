@@ -128,3 +128,22 @@ The scenarios with deadlines counted each message behind an expired one on its c
 - Ledgers behind a challenge window get a resent backlog at the rate that the ledgers before it allowed. New messages on that link wait if they cannot take it.
 
 The relayers' pace is gone: [the receiver](batch-window.md) bounds a backlog.
+
+## The start of the resends
+
+A design review proposed to start a pace at the base rate, because the resends of `deadlines-outage` had saturated the second hub, and to count resends in the source's limits.
+
+**The lower start is not in the product** (`experiments/resend-start/base-rate.patch`). The same pace sends the withheld messages of a short stop, and at 60% of the CPU it needs 8 s or more to double.
+One run each on four shared cores, both with the receiver's window:
+
+| Run | Former start | Base rate |
+|---|---|---|
+| Both relayers paused for 5 s; 6,000/s through a hub at about half of its capacity: p99 of the last messages from before the end | 7.1 s | 18.1 s |
+| `hub-failover`, 10 ledgers, 8,000/s: last held message after one floor; new messages | 16.8 s; 638 ms | 17.2 s; 730 ms |
+| `deadlines-outage`, the same: avoidable expiries; unaffected messages | 0; 1,402 ms | 1; 3,890 ms |
+
+The load generator shares those cores, and was 0.3 to 0.5 s late in both runs of the last row, so its delays say little. No run had the reference network, on which the saturation was seen.
+The held messages miss 15 s even with unlimited CPUs: a source with 12 s of finality applies the report of a stop 12 s late (`TestKnownIssueHeldMessagesOfASlowSourceMissTheirTarget`).
+
+**Resends now count** in a queue's estimate, which is not replicated and needs no rules version. They add no debt, because their pace yields at 200 ms and a limit starts at 1.2 s. In the limiter's model, 5 s of resends at the whole
+capacity made a source refuse 264 messages of a steady client at a reach of 2 s, and now none. At a reach of 0.5 s the counts are 144 and 137. That was not measured on real processes.

@@ -25,7 +25,7 @@ Each number is one run of 30 s. The first four rows have the source's former lim
 | A cut only when the lag grows, to half of the earlier lag, then exponential growth (`growth-only.go.txt`) | 5.4 | 11.0 | The earlier lag and the rate ratchet upwards with the bursts |
 | **Growth starts the window, late batches renew it, and lost throughput raises the tolerated lag** | 1.3 | 3.6 | |
 
-With the hub's replicas on a ninth of a core each and twice its capacity offered, the light source had a median of 1.5 s without a window, and 0.52 and 0.65 s with the third controller. Its p99 was 3.0 s against 1.9 and 2.2 s.
+With the hub's replicas on one core beside eight busy loops, and twice its capacity offered, the light source had a median of 1.5 s without a window, and 0.52 and 0.65 s with the third controller. Its p99 was 3.0 s against 1.9 and 2.2 s.
 What remains there is the leader's inbound socket, which the relayer shares among its links.
 
 ## What failed on the way
