@@ -312,7 +312,7 @@ func TestNewHolderStaysWhileItsTakeoverFillsItsMachine(t *testing.T) {
 	}
 }
 
-// The loads are those of a hub on 16 machines of two cores, which moved four times in 7 s to machines as full.
+// The delays are those of a hub on 16 machines of two cores, which moved four times in 7 s to machines as full.
 func TestWaitsForTheCPUAreNoSlowDiskOrNetwork(t *testing.T) {
 	for _, test := range []struct {
 		runQueueRatio            float64
@@ -320,12 +320,32 @@ func TestWaitsForTheCPUAreNoSlowDiskOrNetwork(t *testing.T) {
 		isSlow                   bool
 	}{{8.5, 10, 174, false}, {7.4, 12, 345, false}, {7, 67, 157, false}, {5.5, 40, 87, false}, {4, 100, 10, true}, {4, 5, 400, true}} {
 		holder := Report{
-			Load:         actor.Load{Cores: 2, Utilization: 0.88, OwnCores: 0.3, RunQueueRatio: test.runQueueRatio},
+			Load:         actor.Load{Cores: 2, Utilization: 0.8, OwnCores: 0.3, RunQueueRatio: test.runQueueRatio},
 			NetworkDelay: test.networkDelay * time.Millisecond, LocalDelay: test.localDelay * time.Millisecond,
 		}
 		candidate := Candidate{Report: Report{Load: actor.Load{Cores: 2, Utilization: 0.69}, NetworkDelay: 3 * time.Millisecond}, Cost: 0.4}
 		if _, cause := ChooseTarget(&holder, []Candidate{candidate}, rand.New(rand.NewPCG(1, 0))); (cause == CauseSlow) != test.isSlow {
 			t.Errorf("%+v: the cause is %q", test, cause)
+		}
+	}
+}
+
+// The loads are those of 16 machines of two cores at twice their capacity, where leaders moved 218 times in 150 s.
+func TestStarvedHolderAmongFullMachinesMovesOnlyToClearRoom(t *testing.T) {
+	holder := Report{
+		Load: actor.Load{Cores: 2, Utilization: 1, StolenFraction: 0.13, OwnCores: 0.2, RunQueueRatio: 8}, MeanUtilization: 0.9,
+		NetworkDelay: 500 * time.Millisecond, LocalDelay: time.Second, WorkDelay: time.Second,
+	}
+	for _, test := range []struct {
+		utilizations []float64
+		expected     Cause
+	}{{[]float64{0.7, 0.88, 0.95}, CauseNone}, {[]float64{0.7, 0.72, 0.95}, CauseSaturated}, {[]float64{0.5, 0.88, 0.95}, CauseSlow}} {
+		var candidates []Candidate
+		for _, utilization := range test.utilizations {
+			candidates = append(candidates, Candidate{Report: Report{Load: actor.Load{Cores: 2, Utilization: utilization, RunQueueRatio: 4}}, Cost: 0.3})
+		}
+		if _, cause := ChooseTarget(&holder, candidates, rand.New(rand.NewPCG(1, 0))); cause != test.expected {
+			t.Errorf("with followers at %v the cause is %q, expected %q", test.utilizations, cause, test.expected)
 		}
 	}
 }

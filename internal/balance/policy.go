@@ -35,6 +35,9 @@ const (
 	// to the rules for the CPU, which ask whether the target has room.
 	localDelayPerRunQueueRatio, networkDelayPerRunQueueRatio = 40 * time.Millisecond, 10 * time.Millisecond
 	maxExplainingRunQueueRatio                               = 12
+	// In an overload, the machine that is idler for a moment is as full a few seconds later. So only a target below
+	// maxClearPressure counts then, and only such a target shows that a starved holder is slow for another reason.
+	fullPressure, starvedRunQueueRatio = 0.85, 3
 	// saturationDelay is the local delay that a saturated CPU explains.
 	saturationDelay = 800 * time.Millisecond
 	// A role that costs minHeavyCost cores takes the best target. It needs all the room, and few others compete for that.
@@ -168,6 +171,22 @@ func (r *Report) IsSaturated() bool {
 	return cause == CauseSaturated
 }
 
+// isStarved reports whether the holder's waits for the CPU can explain any delay.
+func (r *Report) isStarved() bool {
+	return r.Cores > 0 && r.getPressure(r.Utilization, 0) >= fullPressure && r.RunQueueRatio >= starvedRunQueueRatio
+}
+
+// IsOverloaded reports whether the holder is starved, and the machines of at least half of candidates are nearly full too.
+func (r *Report) IsOverloaded(candidates []Candidate) bool {
+	fullCount := 0
+	for index := range candidates {
+		if candidates[index].Cores > 0 && candidates[index].getCurrentPressure() >= fullPressure {
+			fullCount++
+		}
+	}
+	return r.isStarved() && fullCount > 0 && 2*fullCount >= len(candidates)
+}
+
 // judgeCPU returns the cause that the holder's CPU gives for a move, and the highest pressure of a useful target.
 func (r *Report) judgeCPU() (cause Cause, maxPressure float64) {
 	if r.Cores == 0 || r.RunQueueRatio < busyRunQueueRatio && r.LoopBusyFraction < busyLoopFraction {
@@ -190,12 +209,17 @@ func (r *Report) judgeCPU() (cause Cause, maxPressure float64) {
 // The choice is random, weighted by the cube of the CPU that would remain, because many holders see the same reports.
 func ChooseTarget(holder *Report, candidates []Candidate, random Random) (id int, cause Cause) {
 	cpuCause, maxPressure := holder.judgeCPU()
+	isOverloaded := holder.IsOverloaded(candidates)
 	totalWeight, chosenGain, tolerance := 0.0, 0.0, stolenTolerance
 	if holder.IsLate() {
 		tolerance = lateStolenTolerance
 	}
 	for index := range candidates {
 		candidate, reason := candidates[index], cpuCause
+		hasClearRoom := candidate.getCurrentPressure() < maxClearPressure
+		if isOverloaded && !hasClearRoom {
+			continue
+		}
 		if holder.causesMachineLoad() && candidate.Cores <= holder.Cores {
 			reason = CauseNone
 			if cpuCause == CauseSaturated {
@@ -209,7 +233,8 @@ func ChooseTarget(holder *Report, candidates []Candidate, random Random) (id int
 			localDelay = min(localDelay, holder.LocalDelay-saturationDelay)
 		}
 		switch freeFraction := 1 - candidate.getExpectedPressure(); {
-		case isOutpacedBy(&candidate.Report, holder.NetworkDelay-holder.scaleByRunQueue(networkDelayPerRunQueueRatio), localDelay):
+		case (hasClearRoom || !holder.isStarved()) &&
+			isOutpacedBy(&candidate.Report, holder.NetworkDelay-holder.scaleByRunQueue(networkDelayPerRunQueueRatio), localDelay):
 			if reason, gain = CauseSlow, max(freeFraction, minWeight); candidate.mayHaveMoreStolenTimeThan(holder) {
 				gain = minWeight
 			}

@@ -89,7 +89,8 @@ func (r *Replica) handleTick(lateness time.Duration) {
 	if r.stalls.CheckLateness(lateness, r.env.Elapsed()) {
 		r.handOverAfterStall("its process")
 	}
-	if r.stalls.CheckInboundLink(r.clock.GetInboundDelay, r.env.Elapsed()) {
+	// A leader that lacks CPU reads its frames late too, and so would its successor.
+	if !r.balancer.IsOverloaded() && r.stalls.CheckInboundLink(r.clock.GetInboundDelay, r.env.Elapsed()) {
 		r.handOverAfterStall("its inbound link")
 	}
 	if successor := r.balancer.HandleTick(balancer.Leader{

@@ -103,6 +103,23 @@ func TestLeaderOnACongestedLinkHandsOver(t *testing.T) {
 	})
 }
 
+func TestLeaderThatReadsLateStaysIfAllMachinesAreFull(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		g, leader, _ := newLoadedGroup(t, seed, useOwnHosts)
+		g.setLoad(saturatedLoad, g.replicas...)
+		g.world.RunFor(3 * time.Second)
+		for step := range time.Duration(25) { // A sudden delay would be silence.
+			for _, other := range g.getOthers(leader) {
+				g.world.SetLinkDelay(other.name, leader.name, (step+1)*100*time.Millisecond)
+			}
+			g.world.RunFor(200 * time.Millisecond)
+		}
+		if g.world.RunFor(10 * time.Second); !leader.node.IsLeader() || leader.counters.Handovers > 0 {
+			t.Errorf("%s has started %d handovers, and leads: %t", leader.name, leader.counters.Handovers, leader.node.IsLeader())
+		}
+	})
+}
+
 // The frames that arrive are on time, and a later acknowledgement replaces a lost one. The agents' frames have no such repair.
 func TestKnownIssueLeaderThatLosesInboundFramesStays(t *testing.T) {
 	t.Parallel()

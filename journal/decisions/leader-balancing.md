@@ -120,6 +120,14 @@ A margin of 15 points for a busy machine, instead of 10, lowers the model's move
 
 On 64 × 1 the history found no excess for two hubs at 85 and 94%, and they stayed for about 5 s. The probable cause is that their work was still growing, so that only the slow seconds had 80% of it. Seconds with at least half of the work now count, scaled in proportion.
 
+## Overload
+
+At 70,000 messages/s on 16 × 2 cores, leaders moved 218 times in 150 s: 145 times for a saturated CPU and 64 as slow, with delays of up to 1 s and more. The successors were mostly 60 to 100% busy at that moment, and every machine averaged 80 to 91%.
+The discount by the run queue was far too small there, because a starved leader's queue grows without bound. Such a leader is now slow only beside a follower under 60%. If half of its followers are at 85% or more, only such a follower is a target at all,
+and frames that it reads late are no stalled link. The cost is that a slow link is not left during an overload. A stalled disk still is, after 2 s.
+
+Replayed over that run's machines, the rule holds in 79% of the seconds in which a ledger's first replica was saturated, and in 2 to 19% of those of three runs at 30,000/s. From 80% on it would be 95% and 9 to 35%, and the model's roles no longer left one impaired machine in time.
+
 ## What a takeover costs, and what is left
 
 A hub of 12 links on one machine was made to hand over every 6 s at 7,000 messages/s. Its successor used about 24 ms of CPU per 200 ms, and 35 to 58 ms in the 200 ms around its election, most of the excess for TLS handshakes.

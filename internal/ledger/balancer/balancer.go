@@ -105,6 +105,12 @@ func (b *Balancer) RecordLogWrite(duration time.Duration) {
 // RecordBlockDelay reports the time from a block's finality to its Apply or its certificate on a leader.
 func (b *Balancer) RecordBlockDelay(delay time.Duration) { b.blockDelay = max(b.blockDelay, delay) }
 
+// IsOverloaded reports whether the machines of a leader and of most of its followers lack CPU.
+func (b *Balancer) IsOverloaded() bool {
+	own := balance.Report{Load: b.env.GetLoad()}
+	return own.IsOverloaded(b.listCandidates(b.group.Peers, 0))
+}
+
 // RecordWork reports the statemachine.Result.Work of a block that a leader has applied.
 func (b *Balancer) RecordWork(work int) { b.history.AddWork(work) }
 
