@@ -99,6 +99,24 @@ func TestSmallClockStepShortensNoWindow(t *testing.T) {
 	})
 }
 
+// The second step is the new leader's, before it closes blocks and while the block of the first one is not final.
+func TestClockStepsOnBothSidesOfAHandoverShortenNoWindow(t *testing.T) {
+	runSeeds(t, 8, func(t *testing.T, seed uint64) {
+		g := newTestGroup(t, seed, 4+int(seed%4), func(config *Config) { config.FinalityDelay = 3000 })
+		g.commitNext()
+		leader := g.waitForLeader()
+		g.startLoad(10 * time.Millisecond)
+		g.world.RunFor(time.Second)
+		g.setClocks(80*time.Millisecond, g.replicas...)
+		g.world.RunFor(1500 * time.Millisecond)
+		g.world.Post(leader.name, func() { leader.env.RunEvent(leader.handOverLeadership) })
+		g.waitUntil("end of the leadership", 5*time.Second, func() bool { return !leader.node.IsLeader() })
+		g.setClocks(160*time.Millisecond, g.replicas...)
+		g.world.RunFor(5 * time.Second)
+		g.checkWindowsWithoutSteps(maxWindowShortening)
+	})
+}
+
 func TestDriftLengthensNoWindow(t *testing.T) {
 	t.Parallel()
 	g := newTestGroup(t, 1, 4, nil)

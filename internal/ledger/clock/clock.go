@@ -50,6 +50,8 @@ type quorumClock struct {
 	limit          stepLimit
 	skipped        skippedTime
 	smallSteps     smallSteps
+	// inheritedBlockTime is that of the log's last block when this leader's time started.
+	inheritedBlockTime ir.Time
 	// lostTime is the sum of the backward steps that no forward step has undone. A member that has missed them
 	// knows a time that is ahead by at most that much. The next leader inherits it.
 	lostTime time.Duration
@@ -105,7 +107,7 @@ func New(env *eventloop.Loop, members *group.Group, config Config) *Clock {
 
 // LeaderState is what a leader's time depends on besides the clocks.
 type LeaderState struct {
-	// LastBlockTime is that of the last closed block, and AppliedTime that of the last applied one.
+	// LastBlockTime is that of the last closed block, or 0 before the leader may close one. AppliedTime is the last applied one's.
 	LastBlockTime, AppliedTime ir.Time
 	// IsLogNew is set if the log has never had a block, and HasPendingBlock if a closed block may not be applied.
 	IsLogNew, HasPendingBlock bool
@@ -192,12 +194,13 @@ func (c *Clock) UpdateAsLeader(leader *LeaderState, readLastStamp func() Stamp) 
 	}
 	minSampledAt := now - MaxSampleAge
 	if clocks := c.sortWallClocks(minSampledAt, c.findOutlier(minSampledAt), nil); clocks.count >= c.group.Majority {
-		previousStep, previousStampOffset, previousTime := c.refusedStep, c.stampOffset, c.GetBlockTime(c.env.Elapsed(), leader.LastBlockTime)
+		lastBlockTime := max(leader.LastBlockTime, c.inheritedBlockTime)
+		previousStep, previousStampOffset, previousTime := c.refusedStep, c.stampOffset, c.GetBlockTime(c.env.Elapsed(), lastBlockTime)
 		low, high := c.getMedianBounds(&clocks)
 		c.followUncheckedClocks(leader, low, high, now)
 		c.allowSyncStep(leader, low, now)
 		c.followMedian(low, high, now)
-		c.recordStep(c.stampOffset-previousStampOffset, previousTime, leader.LastBlockTime)
+		c.recordStep(c.stampOffset-previousStampOffset, previousTime, lastBlockTime)
 		c.logRefusedStep(previousStep)
 		isMeasured = true
 	}
@@ -238,6 +241,7 @@ func (c *Clock) startLeaderClock(leader *LeaderState, readLastStamp func() Stamp
 		return false
 	}
 	corrections, lastBlockTime := c.unpackStamp(readLastStamp())
+	c.inheritedBlockTime = lastBlockTime
 	isLowerBound := false
 	if !c.isKnown {
 		clocks, isLowerBound = c.restoreClocks(clocks, corrections, ToValue(lastBlockTime)-now)
