@@ -43,6 +43,7 @@ func (p *Producer) keepFormerSession(s *session) bool {
 		return false
 	}
 	s.stopTransmitter() // Under the mutex, so that it selects no further transaction.
+	p.busySince = time.Time{}
 	s.connection.detachFromFailover()
 	f := &p.formerSessions
 	if f.ctx == nil {

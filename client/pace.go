@@ -25,6 +25,10 @@ const (
 	paceDoublingTime, paceTimeout = 1500 * time.Millisecond, 6 * time.Second
 )
 
+// errSlowLeader is for a leader that refuses nothing, and slows its stream down instead.
+var errSlowLeader = ir.Errorf(ir.CodeOverloaded, "the ledger's leader takes transactions more slowly than they are sent, "+
+	"and messages wait more than %s for it; retry later", maxAnswerDelay)
+
 // pace is a producer's rate towards one queue, after a refusal with a RetryRate.
 type pace struct {
 	// queue is empty, and destinations nil, for the pace of all operations.
@@ -149,6 +153,10 @@ func (p *Producer) checkOverload(destination ir.LedgerID) *ir.Error {
 	}
 	if w.lastOverload != nil && now.Sub(w.overloadAt) < overloadMemory && p.isOldestOverdue(destination) {
 		return w.lastOverload
+	}
+	if queued := p.queue.openQueue(destination).operations; !p.busySince.IsZero() && len(queued) > 0 &&
+		now.Sub(getLaterTime(p.busySince, queued[0].acceptedAt)) > maxAnswerDelay {
+		return errSlowLeader
 	}
 	return nil
 }

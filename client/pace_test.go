@@ -255,3 +255,20 @@ func TestEarlierAnswerDoesNotShortenTheWaitForARateLimit(t *testing.T) {
 		expectPayloads(t, ledger, "m1", "m2")
 	})
 }
+
+// The leader refuses nothing. It only reads its stream slowly, so the backlog stays in the producer.
+func TestProducerThatRefusesWhenOverloadedBoundsItsBacklogBehindASlowReader(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		_, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(*ir.ClientTransaction) fault {
+			time.Sleep(200 * time.Millisecond)
+			return fault{}
+		})
+		producer := newProducer(t, sdk, client.ProducerOptions{RefuseWhenOverloaded: true, BufferBytes: 1 << 30})
+		message, startedAt := client.Message{Destination: "B", Payload: make([]byte, 200<<10)}, time.Now()
+		for ir.GetCode(producer.Send(t.Context(), message, func(ir.MessageID, error) {})) != ir.CodeOverloaded {
+			if time.Sleep(20 * time.Millisecond); time.Since(startedAt) > 5*time.Second {
+				t.Fatal("Send accepts twice the leader's rate for 5 s, expected overloaded")
+			}
+		}
+	})
+}

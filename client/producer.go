@@ -98,6 +98,8 @@ type Producer struct {
 	window window
 	// lastTag numbers the transmissions of all sessions.
 	lastTag uint64
+	// busySince is when the transmitter last had to wait for anything but its stream, or zero while it does.
+	busySince time.Time
 	// ledgerScope is from the last heartbeat. It is set from rules version 4 on.
 	ledgerScope scope
 	// sender identifies the producer to its ordered channels.

@@ -140,6 +140,7 @@ func (p *Producer) closeSession(s *session, err error, isEndedByClient bool) *re
 	if oldest := s.findOldestAwaited(); oldest != nil {
 		p.window.rewindTo(oldest)
 	}
+	p.busySince = time.Time{}
 	p.wakeTransmitter()
 	if errors.Is(err, errSessionDone) {
 		return nil

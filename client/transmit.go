@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -65,6 +66,8 @@ func (p *Producer) selectTransmission(ctx context.Context, s *session) (*transac
 		return nil, 0, 0
 	}
 	now, w := time.Now(), &p.window
+	busySince := cmp.Or(p.busySince, now)
+	p.busySince = time.Time{}
 	if p.requeueRefused(now) {
 		s.batches.dueAt = now // The operations that no pace delays may still reach their tick.
 		p.signalChange()
@@ -104,6 +107,7 @@ func (p *Producer) selectTransmission(ctx context.Context, s *session) (*transac
 	if selected.refusal != nil {
 		return nil, 0, 0
 	}
+	p.busySince = busySince
 	w.next++
 	p.lastTag++
 	selected.unrefusedCount++
