@@ -1,11 +1,13 @@
 package agents_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/agent"
+	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/ledger/clientwire"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol/committee"
@@ -320,4 +322,27 @@ func TestRestartedStandbyTakesOverWithinAWindow(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A saturated leader serves its connections in turns, so either relayer is first by chance.
+func TestKnownIssueBothRelayersDeliverForASaturatedLedger(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, committee.Name, 0)
+	relayers, leader := f.profile.GetRelayers(), f.GetLeader(source)
+	f.World.Pause(relayers[0])
+	f.send(4 * time.Second)
+	f.World.Resume(relayers[0])
+	var alternateDelays func(turn int)
+	alternateDelays = func(turn int) {
+		for index, relayer := range relayers {
+			delay := time.Duration(50+(index+turn)%2*150) * time.Millisecond
+			f.World.SetLinkDelay(relayer, leader, delay)
+			f.World.SetLinkDelay(leader, relayer, delay)
+		}
+		f.World.After(600*time.Millisecond, func() { alternateDelays(turn + 1) })
+	}
+	alternateDelays(0)
+	f.measureRelay(6 * time.Second)
+	ratio := f.measureRelay(20 * time.Second).submissionRatio
+	knownissue.Expect(t, ratio > 1.2, fmt.Sprintf("the relayers submit each batch %.2f times", ratio))
 }

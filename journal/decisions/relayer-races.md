@@ -67,6 +67,9 @@ Real processes on one machine, five ledgers, 1,500 messages/s, old and new side 
 On 64 × 1 cores at 30,000 messages/s, 1661b6e1 made 31 takeovers for lateness in 90 s, and 38 on 16 × 2. Those runs had no fault and other changes, so they do not separate this one's gain.
 Their tail was a hub's leader, which no second relayer helps.
 
+With faults of 25 s on a hub relayer's machine, c537869c had these p99 of all messages under way, in one run: 319 ms with 100 ms of delay and 2% loss, 408 ms at 2 Mbit/s, 356 ms cut off, and 290 ms from 5 s after the heal.
+23da4238 had 438, 1,080, 948 and 572 ms, but on other machines, with a slow generator, and without the changes to leaders and limits in between.
+
 ## Wrong guesses
 
 - **A poll's answer can include later submissions,** because a late leader postpones queries. Counted as lost races, they made a sole relayer yield. `TestSlowMachineCausesNoResend` found it.
@@ -83,6 +86,11 @@ In the first two seconds of a load its p99 was 88 to 108 ms, probably for handsh
 
 ## Limits
 
+- **Under an overload of the CPU either relayer is first by chance,** without a refusal. At 70,000 messages/s on 16 × 2, both were active on some links of a hub for 20 to 50 s at a time (`TestKnownIssueBothRelayersDeliverForASaturatedLedger`).
+  With [one change](../../experiments/delayed-standby/change.patch), a standby whose own requests are slow needs two thirds of the races and has no credit for earlier ones. That test then has 1.01 submissions per batch instead of 1.72.
+  It is not applied, because it changes the schedule of the simulator's seed 12, which then fails `needless_expiry` in the retries of an ordered channel. With an early quota of 1,536 bytes, the source resends the channel's
+  oldest messages over a path of 3 s and later ones over a path of 0.4 s. Each round decides a few, and one message is dropped eight times and expires. That bug needs its own fix first.
 - A standby proposer gets checkpoints up to 400 ms late, so it finds stalls shorter than 500 ms only by chance. An audit after each such write would cost a hub about 1% more packets; it was not built.
 - A link with a window is late from 200 ms after it, by an estimate. Late claims, and windows that an outage has extended, therefore cause futile takeovers, within their budget.
+- A primary that resumes after a pause submits the publications that it finds, up to its window of 128, before a poll stops it.
 - A primary's return subscribes it for about 1 s in 16. On 2 Mbit/s that keeps its link full, although no message waits for it.
