@@ -199,3 +199,29 @@ func TestDestinationBehindTwoQueuesIsNotStarved(t *testing.T) {
 		}
 	})
 }
+
+// The first transmission gets no answer, so the transaction cannot be divided, and blocks its producer's later sequences.
+func TestConcurrentSendPassesARefusedTransactionThatMayHaveBeenSaved(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		transmissionCount, endsAt := 0, time.Now().Add(30*time.Second)
+		_, sdk := startLedgerWithDestinations(t, func(transaction *ir.ClientTransaction) fault {
+			if countSendsTo(transaction, "B") == 0 || time.Now().After(endsAt) {
+				return fault{}
+			} else if transmissionCount++; transmissionCount == 1 {
+				return fault{disconnect: true, drop: true}
+			}
+			return fault{refusal: ir.CodeRateLimited, retryAfterMs: 2000, retryRate: 1, retryDestinations: []string{"B"}}
+		})
+		refusedErr := make(chan error, 1)
+		go func() {
+			_, err := sdk.Send(t.Context(), "A", newMessageTo("B", 0))
+			refusedErr <- err
+		}()
+		time.Sleep(time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Millisecond)
+		defer cancel()
+		_, err := sdk.Send(ctx, "A", newMessageTo("C", 0))
+		mustSucceed(t, err)
+		mustSucceed(t, <-refusedErr)
+	})
+}

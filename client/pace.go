@@ -135,6 +135,18 @@ func (p *Producer) requeueRefused(now time.Time) (hasRequeued bool) {
 	return true
 }
 
+// recordHold sets heldUntil to the end of each pace that delays all destinations. One does if it names none, or if the
+// refused transaction cannot be divided, because a leader may have saved an earlier transmission of it.
+func (p *Producer) recordHold(now time.Time) {
+	w := &p.window
+	isBlocked := now.Before(w.scopedResumeAt) && w.next < len(w.transactions) && !w.transactions[w.next].isExcluded()
+	for _, active := range w.paces.listActive(now) {
+		if isBlocked || active.destinations == nil {
+			p.heldUntil.Store(max(p.heldUntil.Load(), active.resumeAt.Add(paceTimeout).UnixNano()))
+		}
+	}
+}
+
 // checkOverload returns the refusal with which a producer with RefuseWhenOverloaded fails a send to destination, or nil.
 func (p *Producer) checkOverload(destination ir.LedgerID) *ir.Error {
 	w, now := &p.window, time.Now()

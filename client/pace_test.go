@@ -76,12 +76,12 @@ func TestEveryKindOfWriteWaitsForTheTimeToRetry(t *testing.T) {
 func TestRefusedSendHoldsBackNoOtherOperation(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		var refusalCount atomic.Int64
-		_, sdk := startLedgerWithDestinations(t, func(transaction *ir.ClientTransaction) fault {
+		_, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
 			if send, isSend := transaction.Operations[0].(*ir.Send); !isSend || len(send.Payload) > 0 {
 				return fault{}
 			}
 			refusalCount.Add(1)
-			return fault{refusal: ir.CodeOverloaded, retryAfterMs: 60_000, retryRate: 1, retryDestinations: []string{"B"}}
+			return fault{refusal: ir.CodeOverloaded, retryAfterMs: 60_000, retryRate: 1}
 		})
 		ctx, cancel := context.WithCancel(t.Context())
 		sendErr := make(chan error)
@@ -91,8 +91,12 @@ func TestRefusedSendHoldsBackNoOtherOperation(t *testing.T) {
 		}()
 		testnet.WaitUntil(t, "the send is refused", func() bool { return refusalCount.Load() > 0 })
 		mustSucceed(t, sdk.DetachArchive(t.Context(), "A"))
-		_, err := sdk.Send(t.Context(), "A", newMessageTo("C", 0))
-		mustSucceed(t, err)
+		testnet.WaitUntil(t, "a send takes another producer", func() bool {
+			attempt, stop := context.WithTimeout(t.Context(), time.Second)
+			defer stop()
+			_, err := sdk.Send(attempt, "A", client.Message{Destination: "B", Payload: []byte("accepted")})
+			return err == nil
+		})
 		cancel()
 		if err := <-sendErr; !errors.Is(err, context.Canceled) {
 			t.Errorf("Send returned %v, expected the context's error", err)
@@ -158,7 +162,7 @@ func TestQueuedSendPassesOneThatWaitsForTheRateLimitOfAnotherLink(t *testing.T) 
 				refusalCount.Add(1)
 				return fault{refusal: ir.CodeOverloaded}
 			}
-			return fault{refusal: ir.CodeRateLimited, retryAfterMs: 2000, retryRate: 1, retryDestinations: []string{"B"}}
+			return fault{refusal: ir.CodeRateLimited, retryAfterMs: 2000, retryRate: 1}
 		})
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		var limited sync.WaitGroup

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fallowmere/hopgate/client/internal/ordering"
@@ -88,7 +89,9 @@ type Producer struct {
 	cancel   context.CancelFunc
 	stopped  chan struct{}
 	// wake tells the transmitting goroutine that its state changed.
-	wake           chan struct{}
+	wake chan struct{}
+	// heldUntil is set by recordHold, in Unix nanoseconds, for readers without the mutex.
+	heldUntil      atomic.Int64
 	formerSessions formerSessions
 	// callbackMutex is held during callbacks, which any session may call. It is locked before mutex.
 	callbackMutex sync.Mutex

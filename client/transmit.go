@@ -68,7 +68,7 @@ func (p *Producer) selectTransmission(ctx context.Context, s *session) (*transac
 	now, w := time.Now(), &p.window
 	busySince := cmp.Or(p.busySince, now)
 	p.busySince = time.Time{}
-	if p.requeueRefused(now) {
+	if p.recordHold(now); p.requeueRefused(now) {
 		s.batches.dueAt = now // The operations that no pace delays may still reach their tick.
 		p.signalChange()
 	}

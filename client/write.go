@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"reflect"
+	"slices"
 	"time"
 
 	"github.com/fallowmere/hopgate/apps/inbox"
@@ -15,6 +16,9 @@ import (
 
 // maxKeyClockSkew is how far the clock of the machine that created an idempotency key may be ahead.
 const maxKeyClockSkew = time.Minute
+
+// blockedSendInterval is how often a waiting send checks whether another producer can save it sooner.
+const blockedSendInterval = time.Second
 
 // Send saves message on the ledger called source and returns its ID once that is final. It needs
 // no other ledger. Concurrent calls share transactions.
@@ -147,6 +151,8 @@ type sharedProducerKey struct {
 	operationType reflect.Type
 	// application is set for the inbox's calls. They send nothing, and a worker's lease depends on them.
 	application string
+	// destination is set while a refusal holds all sends of the common producer, so that a congested path holds back no other.
+	destination ir.LedgerID
 }
 
 func (c *Client) getSharedProducer(ledger ir.LedgerID, value ir.Operation) *Producer {
@@ -156,6 +162,9 @@ func (c *Client) getSharedProducer(ledger ir.LedgerID, value ir.Operation) *Prod
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if send, isSend := value.(*ir.Send); isSend && c.producers[key] != nil && time.Now().UnixNano() < c.producers[key].heldUntil.Load() {
+		key.destination = send.Destination
+	}
 	if c.producers[key] == nil {
 		c.producers[key] = c.startProducer(ledger, newProducerID(), ProducerOptions{StallTimeout: c.config.RequestTimeout})
 	}
@@ -174,23 +183,57 @@ func (p *Producer) awaitResult(ctx context.Context, value ir.Operation) (ir.Oper
 	if err := p.enqueue(ctx, pending); err != nil {
 		return ir.OperationResult{}, err
 	}
-	select {
-	case <-finished:
-		return result, resultErr
-	case <-ctx.Done():
+	ticker := time.NewTicker(blockedSendInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-finished:
+			return result, resultErr
+		case <-ticker.C:
+			if other := p.findBypass(value); other != nil && p.withdraw(pending) {
+				return other.awaitResult(ctx, value)
+			}
+		case <-ctx.Done():
+			if p.withdraw(pending) {
+				return ir.OperationResult{}, ctx.Err()
+			}
+			if key, isOrdered := getChannelKey(p.ledger, value); isOrdered {
+				endRecovery := p.client.channels.beginRecovery(key)
+				go func() {
+					<-finished // A producer that abandons the message begins its own recovery before this.
+					p.recoverMessage(key, pending, resultErr)
+					endRecovery()
+				}()
+			}
+			return ir.OperationResult{}, newUnknownFateError(ctx.Err())
+		}
 	}
-	if p.withdraw(pending) {
-		return ir.OperationResult{}, ctx.Err()
+}
+
+// findBypass returns another producer for value, if that is a send which p holds behind a send to another destination that
+// waits for a link's rate limit. Only a shared producer has both.
+func (p *Producer) findBypass(value ir.Operation) *Producer {
+	send, isSend := value.(*ir.Send)
+	if !isSend || !p.isRateLimitedElsewhere(send.Destination) {
+		return nil
 	}
-	if key, isOrdered := getChannelKey(p.ledger, value); isOrdered {
-		endRecovery := p.client.channels.beginRecovery(key)
-		go func() {
-			<-finished // A producer that abandons the message begins its own recovery before this.
-			p.recoverMessage(key, pending, resultErr)
-			endRecovery()
-		}()
+	if other := p.client.getSharedProducer(p.ledger, value); other != p {
+		return other
 	}
-	return ir.OperationResult{}, newUnknownFateError(ctx.Err())
+	return nil
+}
+
+func (p *Producer) isRateLimitedElsewhere(destination ir.LedgerID) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !slices.ContainsFunc(p.window.paces.paces, func(active *pace) bool { return active.refusal.Code == ir.CodeRateLimited }) {
+		return false
+	}
+	isOther := func(ahead *operation) bool { return getDestination(ahead.value) != destination }
+	if len(p.window.transactions) > 0 {
+		return isOther(p.window.transactions[0].operations[0])
+	}
+	return slices.ContainsFunc(slices.Collect(p.queue.iterateHeads()), isOther)
 }
 
 // SubmitTransaction submits an encoded transaction of any kind to the ledger's leader and returns
