@@ -111,3 +111,5 @@ One file per design decision: the problem, each option with its numbers, and the
 - [Changing a network from a topology](topology-apply.md)
 - [Which followers sign](choosing-signers.md)
 - [Relayers race for a late link](relayer-races.md)
+- [A late ledger bounds and divides its batches](batch-window.md)
+- [One rule for the start of a limit](one-limit-rule.md)

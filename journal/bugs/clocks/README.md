@@ -19,3 +19,4 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [Refusing sends while several witnesses are ahead does not fix early deadlines](refusing-sends-behind-several-witnesses.md) | `TestKnownIssueSourceWhoseClocksStayBehindSetsEarlyDeadlines` |
 | [The start and the end of a slew shorten a delay](start-and-end-of-a-slew-shorten-a-delay.md) | `TestStartAndEndOfASlewShortenNoDelay` |
 | [Slews and small clock steps shortened finality delays and challenge windows](slews-and-small-steps-shorten-delays.md) | `TestSlewShortensNoDelayAndNoWindow` |
+| [A clock step at a takeover shortened a challenge window](step-at-a-takeover-shortens-a-window.md) | `TestClockStepsOnBothSidesOfAHandoverShortenNoWindow` |

@@ -16,3 +16,11 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [One client filled a hub's outbox through several neighbours](transit-share-multiplies-with-neighbours.md) | `TestMemberOfManyOwnersLeavesRoomForAnother` |
 | [A small mixed transaction erased its client's debt](mixed-transaction-erases-client-debt.md) | `TestExemptTransactionKeepsItsClientsDebt` |
 | [Any client could evade a link's rate limit by omitting the scope](unscoped-transaction-evades-rate-limit.md) | `TestUnscopedSendsDoNotEvadeTheRateLimitOfALink` |
+| [A new leader forgot its clients' debts at a rate limit](leader-change-forgets-limits.md) | `TestNewLeaderKeepsTheDebtsAtARateLimit` |
+| [Other programs' load lengthened the block interval](other-programs-lengthen-ticks.md) | `TestLoadOfOtherProgramsDoesNotLengthenTheInterval` |
+| [A refusal for one destination held a producer's messages to the others](refusal-holds-healthy-destination.md) | `TestRefusalNamesOnlyTheDestinationsThatCrossItsQueue` |
+| [A relayer on a slow link uploaded large batches several times](relayer-repeats-large-batches.md) | `TestRelayerOnASlowLinkUploadsLargeBatchesOnce` |
+| [At twice a disk's capacity the limit started late, again and again](saturated-disk-is-limited-late.md) | `TestSaturatedDiskIsLimitedInTime` |
+| [A standby relayer yielded to a slow primary](standby-yields-to-slow-relayer.md) | `TestStandbyKeepsItsLinksWhenASlowPrimaryReturns` |
+| [After an outage of an unrelated link, an overload was limited late, and messages expired](unrelated-outage-delays-limit.md) | `TestUnrelatedOutageDoesNotDelayALimit` |
+| [After claims were voided, the source refused sends for an idle link](voided-claims-make-the-source-refuse.md) | `TestVoidedClaimsMakeTheSourceRefuseNothing` |
