@@ -28,6 +28,23 @@ Each number is one run of 30 s. The first four rows have the source's former lim
 With the hub's replicas on one core beside eight busy loops, and twice its capacity offered, the light source had a median of 1.5 s without a window, and 0.52 and 0.65 s with the third controller. Its p99 was 3.0 s against 1.9 and 2.2 s.
 What remains there is the leader's inbound socket, which the relayer shares among its links.
 
+## Without the relayers' pace
+
+One run each unless a cell has several, with the same limiter on both sides, on four shared cores.
+
+| Run | Pace | Window |
+|---|---|---|
+| `deadlines-outage`, 10 ledgers, 6,000/s: p99 of the messages from seconds 21 to 24 and 30 to 33 of an outage from 15 to 35; unaffected messages | 26.5 s; 17.8 s; 513 ms | 17.2 s; 9.4 s; 605 ms |
+| `hub-failover`, 12,000/s, which saturates the cores: new messages; last held one | 4.0 s; 21.0 s | 3.0 s; 19.2 s |
+| `hub-limited`, 6,000/s | | 189 ms |
+| A hub beside six busy loops, at about half of its capacity, is paused for 3 s: p99 of the messages from about 2 s after that | 0.37; 0.36 s | 1.04; 1.33 s |
+| Both of its relayers are paused for 5 s: p99 of the last messages from before the end | 6.7 s | 7.1; 7.6; 9.4 s |
+
+**The last two rows are a loss of about a second.** The window did not start in a trace of either, and the hub's lag stayed below 550 ms, so the batches reached it late. The former speed of 2.25 was about that hub's capacity.
+Both relayers racing with the whole backlog is a guess that was not tested.
+
+After the stall of 5 s, the last message of the backlog executed after 9 to 11 s, where the spare capacity allows about 5.5 s. The second half of that backlog is withheld at its source, and follows [the source's pace](backlog-pacing.md).
+
 ## What failed on the way
 
 - **The lag without the wait for a barrier** overstated the capacity. On a full disk that wait is a second.
