@@ -117,3 +117,77 @@ All but the first are calculated.
 
 One run found a network that could not start, because of a mistake in my script. While all ledgers waited, they and their agents sent 60,000 packets per second on 15.6 cores, twice as many as under load.
 That may slow the recovery from a total outage on small machines. It was not examined.
+
+## The second count
+
+The question was which frames can go without more latency or slower detection. **Few can: the packets fell by about 3% on real processes, and CPU did not fall measurably.**
+The larger gains were outside the steady state: [a new leader's connections](../bugs/consensus/new-leader-connects-to-every-neighbouring-replica.md), and [the agents' searches](../bugs/limits/agents-restart-their-search-for-a-leader.md) while ledgers wait.
+
+On 64 one-core machines, the kernel's share of a machine was 7.8% plus 5.8% per 1,000 segments/s in and out, and 0.09% per MB/s. So a tenth of all segments is about 1% of a machine there.
+
+### What is sent at the peak
+
+Per second at 30,000 messages/s, on 1661b6e1 with `experiments/frame-counts/write-counts.patch`, from 55 to 88 s of one load. Segments are from the sockets' own counters. The second column covers 14 of the 16 machines.
+
+| Writes | 64 × 1 | 16 × 2 |
+|---|---|---|
+| Requests to attestors, and their signatures | 6,870 | 2,110 |
+| Deliveries and claims, unless they share a poll's write | 5,680 | 1,340 |
+| Validators' signatures, and requests for them | 3,520 | 1,490 |
+| Raft's heartbeats, commit notices and responses, unless they share a load report's write | 2,130 | 1,980 |
+| Appends and their responses | 1,430 | 1,400 |
+| Publications | 1,770 | 850 |
+| Replies to relayers | 1,650 | 1,640 |
+| The state of links | 1,190 | 1,130 |
+| Witnesses' checkpoints | 530 | 280 |
+| **All writes between processes** | **29,100** | **15,300** |
+| Their segments with data; bare acknowledgements | 32,000; 12,700 | 16,800; 8,300 |
+
+The API added about 11,000 segments on 64 × 1, in an earlier run: per tick and ledger, one transaction, its answer, three or four pages of events, and one or two writes of the client's window updates.
+`hub-a`'s leader had 2,700 segments: 740 with the relayers that deliver to it, 720 with its followers, 420 with neighbours, 350 with the generator, 230 with its own relayer and 215 with proposers.
+
+### Each change by itself
+
+`experiments/frame-counts` now models the bare acknowledgements. Its rows have the reference network at 8,000 messages/s with a 15 s window, after the first minute, as writes plus acknowledgements per second.
+
+| Change | Method | Before | After |
+|---|---|---|---|
+| The Go SDK's window updates wait for its next frame, as the server's do | The API's segments in the runs below | 1,976; 1,990; 2,007 | 1,663; 1,738; 1,715 |
+| Witnesses' checkpoints of all senders at the relayer's phase | Virtual, ticks of 196 ms | 21,140 | About 20,810 |
+| A release starts with the receiver's next poll | The same, on the variant below | 20,660 | 20,350 |
+
+**Window updates.** `net/http` has no hook above TLS, so the SDK dials TLS itself and hands it a connection that is no `*tls.Conn`. An `http://` URL would do too, but Go's server gives such a request no TLS state, and replicas that use it directly would not know the client.
+An update still leaves if nothing was written for a second, because a replica ends a stream whose reader shows no progress.
+
+**Checkpoints** are as recent as before, and their certificates are checked as often. At the phase of the receivers' polls they saved 150 more packets. That variant (7d12a308) moved a yielding standby's last checkpoint into the interval in which
+`TestStandbyTakesOverAndYields` allows it one transaction, and was not kept. The row above is the measured sum of both changes, 20,500, plus the release's gain.
+
+**A release** now starts up to 500 ms later.
+
+### Together
+
+Sixteen ledgers on four cores of a shared machine, 4,000 messages/s, a 5 s window, adaptive ticks, 21 s of each run, alternately. `count_segments.py` reads the sockets' counters. All audits were clean.
+
+| | 54749450 | ecc27063 without these three changes | ecc27063 |
+|---|---|---|---|
+| Segments with data | 7,445; 7,667; 7,696 | 7,638; 7,646; 7,671 | 7,274; 7,460; 7,406 |
+| Bare acknowledgements | 3,879; 3,861; 3,859 | 2,837; 2,812; 2,862 | 2,733; 2,775; 2,771 |
+| Cores | 2.32; 2.26; 2.29 | 2.43; 2.41; 2.45 | 2.48; 2.43; 2.48 |
+| p99, ms | 225; 230; 223 | 196; 183; 182 | 199; 174; 177 |
+
+Between replicas, 54749450 sent 2,250 to 2,270 segments with data and ecc27063 2,280 to 2,320, so the stored commits and the committees' certificates have added no frames to speak of.
+
+### Refuted or not built
+
+| Option | Result |
+|---|---|
+| Compress large frames with S2 (`compression.patch`) | With random payloads, appends shrink to 87 to 92%, deliveries to 94%, and a hub's publications to 63%, for 0.5 to 0.9 ns per byte. On the hub's leader that costs about what the segments save |
+| A validator's signature stands for its response to a heartbeat | 500 to 850 packets. The leader must know that no append is lost, and the read lease would depend on a second kind of frame |
+| Skip a heartbeat shortly before an append or a commit notice | About 900 packets at long ticks, for less tolerance of stalls and older leases |
+| Answer a neighbour's heartbeat instead of sending at an own phase | 450 acknowledgements, but one side's samples are then always 500 ms old. With one phase for all ledgers, a sample would arrive on either side of the tick that counts it |
+| Gather the requests to attestors for longer | On separate machines the publications of a tick are more than 2 ms apart, so there are 690 rounds per second instead of about 220. Waiting would add about 8 ms to each committee hop |
+| Cursors of light links every 15 s | About 500 packets, and a second rule for standbys |
+| One write for an answer and a page of events | About 1,400 packets. It needs a goroutine and deadlines of its own per connection |
+| A late replica coalesces its writes | Not tried. It already handles the buffered frames of a connection in one event, and its replies go to different peers |
+
+Only the first is measured; the others are calculated from the counts.
