@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/proto/hopgate/v1/hopgatev1connect"
 )
@@ -200,18 +201,23 @@ func TestDestinationBehindTwoQueuesIsNotStarved(t *testing.T) {
 	})
 }
 
-// The first transmission gets no answer, so the transaction cannot be divided, and blocks its producer's later sequences.
+// startLedgerWithUnansweredSendToB does not answer the first transmission with a send to B, and refuses the others for 30 s.
+// That transaction cannot be divided, and blocks its producer's later sequences.
+func startLedgerWithUnansweredSendToB(t *testing.T) (*fakeLedger, *client.Client) {
+	transmissionCount, endsAt := 0, time.Now().Add(30*time.Second)
+	return startLedgerWithDestinations(t, func(transaction *ir.ClientTransaction) fault {
+		if countSendsTo(transaction, "B") == 0 || time.Now().After(endsAt) {
+			return fault{}
+		} else if transmissionCount++; transmissionCount == 1 {
+			return fault{disconnect: true, drop: true}
+		}
+		return fault{refusal: ir.CodeRateLimited, retryAfterMs: 2000, retryRate: 1, retryDestinations: []string{"B"}}
+	})
+}
+
 func TestConcurrentSendPassesARefusedTransactionThatMayHaveBeenSaved(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
-		transmissionCount, endsAt := 0, time.Now().Add(30*time.Second)
-		_, sdk := startLedgerWithDestinations(t, func(transaction *ir.ClientTransaction) fault {
-			if countSendsTo(transaction, "B") == 0 || time.Now().After(endsAt) {
-				return fault{}
-			} else if transmissionCount++; transmissionCount == 1 {
-				return fault{disconnect: true, drop: true}
-			}
-			return fault{refusal: ir.CodeRateLimited, retryAfterMs: 2000, retryRate: 1, retryDestinations: []string{"B"}}
-		})
+		_, sdk := startLedgerWithUnansweredSendToB(t)
 		refusedErr := make(chan error, 1)
 		go func() {
 			_, err := sdk.Send(t.Context(), "A", newMessageTo("B", 0))
@@ -223,5 +229,19 @@ func TestConcurrentSendPassesARefusedTransactionThatMayHaveBeenSaved(t *testing.
 		_, err := sdk.Send(ctx, "A", newMessageTo("C", 0))
 		mustSucceed(t, err)
 		mustSucceed(t, <-refusedErr)
+	})
+}
+
+func TestKnownIssueRefusalAfterALeadersFailureDelaysAProducersOtherDestinations(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		ledger, sdk := startLedgerWithUnansweredSendToB(t)
+		producer := newProducer(t, sdk, client.ProducerOptions{})
+		for _, destination := range []string{"B", "C"} {
+			mustSucceed(t, producer.Send(t.Context(), newMessageTo(destination, 0), func(ir.MessageID, error) {}))
+			time.Sleep(5 * time.Second)
+		}
+		isDelayed := len(ledger.getPayloads()) == 0
+		mustSucceed(t, producer.Close(t.Context()))
+		knownissue.Expect(t, isDelayed, "a message to C waits over 5 s behind a refused one to B whose first transmission has no answer")
 	})
 }
