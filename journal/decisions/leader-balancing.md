@@ -128,6 +128,9 @@ and frames that it reads late are no stalled link. The cost is that a slow link 
 
 Replayed over that run's machines, the rule holds in 79% of the seconds in which a ledger's first replica was saturated, and in 2 to 19% of those of three runs at 30,000/s. From 80% on it would be 95% and 9 to 35%, and the model's roles no longer left one impaired machine in time.
 
+One later run, which also had changes of the limits, had 61 handovers instead of 218, 2 of them as slow and 9 of hubs. Its accepted messages still had a p99 of 22.7 s, against 33.8 s.
+The same commit had a p99 of 231 ms on 64 × 1 and 237 ms on 32 × 2 at 30,000/s, in one run each, with 12 and 18 handovers, all for stolen time.
+
 ## What a takeover costs, and what is left
 
 A hub of 12 links on one machine was made to hand over every 6 s at 7,000 messages/s. Its successor used about 24 ms of CPU per 200 ms, and 35 to 58 ms in the 200 ms around its election, most of the excess for TLS handshakes.
