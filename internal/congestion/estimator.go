@@ -54,7 +54,11 @@ func (e *estimator) getArrivedCost(now ir.Time) float64 { return e.getServedCost
 func (e *estimator) addSample(delay, excess float64, now ir.Time) {
 	interval := min(toSeconds(now.Sub(e.samples.getLast().time)), maxDecayInterval)
 	e.samples = append(e.samples, point{now, delay}).getFrom(now.Add(-rateWindow))
-	e.capacity = max(e.capacity*math.Exp(-(excess+idleExcess)*interval/capacityDecayArea), e.getServedRate())
+	servedRate := e.getServedRate()
+	if servedRate == 0 { // The queue serves other sources, or a previous leader's admissions.
+		excess = 0
+	}
+	e.capacity = max(e.capacity*math.Exp(-(excess+idleExcess)*interval/capacityDecayArea), servedRate)
 }
 
 // getServedRate returns the cost per second that the queue has served between the first and the last sample.

@@ -313,3 +313,22 @@ func TestLinkAndItsReceiverAreOneQueue(t *testing.T) {
 	}
 	expectAtMost(t, "the admitted rate in the last 5 s", admittedCost/5, 1000)
 }
+
+// The queue serves what the previous leader has admitted, of which a new leader has no record.
+func TestNewLeaderBehindABacklogKeepsItsCapacity(t *testing.T) {
+	var table Table
+	queue := Queue{Kind: KindLink, Ledger: 1, Link: 3}
+	loads := []Load{{Queue: queue, Cost: 50, Reach: 6000}}
+	for elapsed := ir.Duration(0); elapsed < 15*ir.Second; elapsed += modelStep {
+		now := modelStart.Add(elapsed)
+		if elapsed%500 == 0 {
+			table.SetHints(1, []Hint{{Queue: queue, Time: now, Delay: 6000 + elapsed/2}}, now)
+			table.Advance(now)
+		}
+		if table.Check("client", loads, now) == nil {
+			table.Charge("client", loads, now)
+		}
+	}
+	expectAtLeast(t, "the limit", table.limiters[queue].rate, 150)
+	expectAtMost(t, "the limit", table.limiters[queue].rate, 1000)
+}

@@ -35,7 +35,7 @@ A queue *moves* if its oldest entry is newer than that of the last hint. A limit
 A stall never meets that, whatever its length, and the delay that a stop leaves is subtracted until it has drained. The estimate is what finds a step to twice the capacity after about 2 s.
 Requiring the movement matters most when a load starts: nothing has been served yet, so any pause looked like an overload (a backlog of 6.6 s in the model, and none with it).
 
-Deleted: `isGrowing`, the onsets, `RecordOutage`, `RecordCommonDelay`, `blockedTimeout`, the jitter, the source's peak, and the cap and the timeout of `cpu`. That queue has a reach of 6 s instead, which slows its probe.
+Deleted: `isGrowing`, the onsets, `RecordOutage`, `RecordCommonDelay`, `blockedTimeout`, the jitter, the source's peak, and the timeout of `cpu`.
 `plateau.go` stays. The review's rule, a start at 1 s of any delay, was not built: it limits every stall, which the manual excludes.
 
 | Model: p99 wait, s | Before | Now | No limits |
@@ -57,6 +57,13 @@ Deleted: `isGrowing`, the onsets, `RecordOutage`, `RecordCommonDelay`, `blockedT
 | The hub's disks carry about a quarter of the load for 4 s | 3.5; 3.5 | One. Messages were up to 1.3 s late for 3 s more |
 | For 8 s | 7.7; 7.4 | None |
 | For 8 s, with 4 s of finality | 4.9; 4.6 | One. Messages were up to 3.1 s late for 11 s more |
+
+## Afterwards
+
+- **The cap of `cpu` was deleted too, and that was wrong.** With a reach of 6 s in its place (322ddced), 16 two-core machines at 70,000 messages/s probed to 1.6 times their capacity, and accepted messages had a p99 of 34 s
+  instead of 8 to 14.5 s. That run also had 218 handovers, each of which dropped a source's limits. The cap is back, over 20 s instead of 30, and lapses after 25 s.
+- With the receiver's [window](batch-window.md), the disk's worst second had 4.3 and 4.8 s. The sum of a link's and its receiver's delay, instead of the longer one, gave 4.6 and 4.5 s, and was dropped.
+- [The scenarios](../measurements/overload-on-a-small-network.md) still miss their targets.
 
 ## What it costs
 
