@@ -175,6 +175,9 @@ Sixteen ledgers on four cores of a shared machine, 4,000 messages/s, a 5 s windo
 | Cores | 2.32; 2.26; 2.29 | 2.43; 2.41; 2.45 | 2.48; 2.43; 2.48 |
 | p99, ms | 225; 230; 223 | 196; 183; 182 | 199; 174; 177 |
 
+The changes had 1 to 2% more CPU in each of those pairs. Three further pairs, in the other order and on a busier machine, did not settle that, because their ticks varied. Without and with the changes, they had
+2.41, 2.19 and 2.28 against 2.14, 2.11 and 2.49 cores, 10,270, 9,320 and 9,840 against 9,190, 8,730 and 9,900 segments, and a p99 of 211, 278 and 259 against 269, 283 and 231 ms.
+
 Between replicas, 54749450 sent 2,250 to 2,270 segments with data and ecc27063 2,280 to 2,320, so the stored commits and the committees' certificates have added no frames to speak of.
 
 ### Refuted or not built
