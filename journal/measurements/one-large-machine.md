@@ -31,7 +31,8 @@ And a leader without earlier messages drops the level of its election if the loa
 | Without the short time slices | 80; 153 | 583 | 0.5 | 26 |
 | With `MADV_HUGEPAGE` for the heaps | 78; 146 | 561 | 0.8 | 15 |
 
-A later run of 60 s lost 5.2% to the host. Its generator lagged by 942 ms, and its p99 of 1,085 ms was nearly all `submit`.
+Two later runs of 60 s with a 15 s window were each the second on a new machine, after only 12 s of load. One lost 5.2% to the host. Its generator lagged by 942 ms, and its p99 of 1,085 ms was nearly all `submit`.
+The other, of 41ac0a64, had 557 ms and 605 µs with 0.2% stolen, mostly in `signing`, `apply` and `commit` of `hub-a`. 54749450 then had 162 ms and 524 µs. Both had half as much kernel time again as a warm machine.
 
 Three fifths of the gain of huge pages were kernel time, probably the first use of memory, which a long run pays once. They [stay out](cpu-roofline.md#options).
 
@@ -69,10 +70,29 @@ The largest other item is the hubs' outboxes. A hub commits about every 10 s, an
 
 The disk took 1.7 to 2.4 GB/s for 5 GB. Under a lasting load it gave 340 to 470 MB/s, and a write then took 10 to 23 ms instead of under 1.
 
-| Load | p99 | Needs, MB/s | Result |
-|---|---|---|---|
-| 1 KiB at 20,000/s for 30 s, 1332a9b5 | 10.0 s | 590, at 29.6 KB per message | Missed. It had 240 ms until the disk slowed. The drain was cut at 30 s, with 21 messages unfinished |
-| `burst`: the peak, plus 30,000/s to one destination | 12.7 and 16.4 s; 54749450 had 14.6 s | About 590, of which the log has 430 | Missed. The disk slowed about 8 s into the burst, and nearly all of the wait was on the burst's last link |
-| `burst-to-one`: all 60,000/s to one destination | Under 500 ms | 420 | Met |
+Each figure is one run. † marks the second run on a new machine, when its kernel time is still high.
 
-In both misses the log alone needs about all of that disk. Only [payloads that transit ledgers do not store](../decisions/payloads.md) would change that for 1 KiB, or a disk per machine.
+| Load | Needs, MB/s | Commit | p99 | I/O wait; stolen, % |
+|---|---|---|---|---|
+| 1 KiB at 20,000/s for 30 s | 590, at 29.7 KB per message | 54749450 | 16.8 s | 18; 1 |
+| | | 1332a9b5; 41ac0a64 | 10.0 s; 18.1 s | 20; 0 and 20; 1 |
+| `burst`: the peak, and 30,000/s more to one destination for 20 s | About 590, of which the log has 430 | 54749450 | 14.6 s | 13; 8 |
+| | | 63e33411 and a later one | 12.7 s; 16.4 s | 7; 2 and 16; 1 |
+| | | 41ac0a64; 35365f36 | 7.4 s; 848 ms | 2; 1 and 3; 1 |
+| `burst-to-one`: all 60,000/s to one destination | 420 | 54749450 | 150 ms | 2; 0 |
+| | | After 63e33411; 41ac0a64; 35365f36 | Under 500 ms; 3.3 s; 158 ms | 1; 0, then 3; 4, then 2; 2 |
+
+The drain of 1332a9b5's run was cut at 30 s, with 21 messages unfinished. The other audits were clean.
+
+**1 KiB payloads miss the target because of the disk.** Their p99 is 240 ms until it slows, and the log alone needs more than it gives. Only [payloads that transit ledgers do not store](../decisions/payloads.md) would change that, or a disk per machine.
+
+**Both bursts meet 1 s only in some runs.** I first blamed the disk alone, but the runs with 7.4 and 3.3 s had little I/O wait. In every slow run, most of the wait was `relay` on the burst's last link, which is optimistic.
+The relayer reads such batches from the outbox, one page of 1 MiB at a time, and holds at most 4 MiB until a poll confirms them. At 12 to 20 MB/s, that leaves 50 to 80 ms for a page and 200 to 330 ms for the whole round, at a busy hub.
+A link that is slower than that falls behind for the rest of the burst. That is an inference from the code, and these runs of 35365f36 do not settle it:
+
+| Page; queue | `burst`: p99, and `relay` of the slowest 1% | `burst-to-one`: p99 |
+|---|---|---|
+| 1 MiB; 4 MiB | 848 ms; 570 ms | 158 ms |
+| 4 MiB; 16 MiB | 10.1 s; 8.8 s †, and 620 ms; 86 ms | 173 ms |
+
+The limits are unchanged. Larger ones also lengthen what a relayer on a slow link downloads before it can deliver, which was not measured.
