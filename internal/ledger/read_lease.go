@@ -14,7 +14,7 @@ import (
 // delay after that at the earliest. So the lease delays no election, and holds across a handover.
 func (r *Replica) hasReadLease() bool {
 	finalityDelay := r.config.FinalityDelay.Std()
-	minConfirmedAt := r.env.Elapsed() - finalityDelay + finalityDelay/clock.DriftDivisor + readClockMargin
+	minConfirmedAt := r.env.Elapsed() - finalityDelay + finalityDelay/clock.MonotonicDriftDivisor + readClockMargin
 	confirmedCount := 1
 	for _, peer := range r.group.Peers {
 		if r.node.GetFollower(peer).ConfirmedAt > max(minConfirmedAt, 0) {

@@ -14,8 +14,11 @@ import (
 // monotonic time, so a jump of the local wall clock does not change what is known about a peer.
 
 const (
-	// DriftDivisor bounds the rate difference of two monotonic clocks: 200 parts per million.
+	// DriftDivisor bounds the rate difference of two clocks whose frequencies are corrected: 200 parts per million.
 	DriftDivisor = 5000
+	// MonotonicDriftDivisor bounds that of two members' monotonic clocks: 800 parts per million. A monotonic.Clock omits the
+	// correction of a slow oscillator, up to 600 of them, until that has lasted for five minutes.
+	MonotonicDriftDivisor = 1250
 	// MaxSampleAge is the time after which a silent peer's clock counts as unknown. It is also the
 	// assumed maximum delay of a frame without a valid echo.
 	MaxSampleAge = 3 * time.Second
@@ -75,8 +78,8 @@ type offsetBounds struct {
 }
 
 // addSample narrows the bounds. A sample outside them means that the clock jumped, and replaces them.
-func (b *offsetBounds) addSample(low, high, now time.Duration) {
-	drift := (now - b.sampledAt) / DriftDivisor
+func (b *offsetBounds) addSample(low, high, now, driftDivisor time.Duration) {
+	drift := (now - b.sampledAt) / driftDivisor
 	if b.isKnown && low <= b.high+drift && high >= b.low-drift {
 		low, high = max(low, b.low-drift), min(high, b.high+drift)
 	}
@@ -106,9 +109,9 @@ func (c *memberClock) addReading(reading Reading, isEchoValid bool, now time.Dur
 		minSentAt = min(reading.echo, now)
 	}
 	c.elapsed, c.minSentAt = reading.elapsed, 0
-	c.monotonic.addSample(reading.elapsed-now, reading.elapsed-minSentAt, now)
+	c.monotonic.addSample(reading.elapsed-now, reading.elapsed-minSentAt, now, MonotonicDriftDivisor)
 	if isEchoValid {
-		c.wall.addSample(reading.wall-now, reading.wall-minSentAt, now)
+		c.wall.addSample(reading.wall-now, reading.wall-minSentAt, now, DriftDivisor)
 		c.minSentAt = minSentAt
 		if reading.knownTime > 0 {
 			high := min(reading.knownTime+reading.knownTimeError, MaxValue) - minSentAt
@@ -126,7 +129,7 @@ func (c *memberClock) addReading(reading Reading, isEchoValid bool, now time.Dur
 // An old previous reading does not count, because the time has been corrected for a stop that others showed sooner.
 func (c *memberClock) getSuspendedTime(reading Reading, now time.Duration) time.Duration {
 	bounds, low := &c.monotonic, reading.elapsed-now
-	if !bounds.isSampledSince(now-MaxSampleAge) || low <= bounds.high+(now-bounds.sampledAt)/DriftDivisor {
+	if !bounds.isSampledSince(now-MaxSampleAge) || low <= bounds.high+(now-bounds.sampledAt)/MonotonicDriftDivisor {
 		return 0
 	}
 	return low - bounds.low
@@ -175,7 +178,7 @@ func (c *Clock) ReadWallClock() time.Duration {
 // the thread is preempted. It returns the later one.
 func (c *Clock) sampleOwnClock() time.Duration {
 	before, wallClock, now := c.env.Elapsed(), c.ReadWallClock(), c.env.Elapsed()
-	c.own.wall.addSample(wallClock-now, wallClock-before, now)
+	c.own.wall.addSample(wallClock-now, wallClock-before, now, DriftDivisor)
 	return now
 }
 
@@ -184,7 +187,7 @@ func (c *Clock) NewReading(peer *group.Member, isTimeChecked bool) Reading {
 	reading := Reading{elapsed: c.env.Elapsed(), wall: c.ReadWallClock()}
 	if c.members[peer.Index].monotonic.isKnown {
 		held := reading.elapsed - c.members[peer.Index].monotonic.sampledAt
-		reading.echo = c.members[peer.Index].elapsed + held - held/DriftDivisor
+		reading.echo = c.members[peer.Index].elapsed + held - held/MonotonicDriftDivisor
 	}
 	if c.isMedian {
 		reading.ledgerTime = reading.elapsed + c.ledgerOffset
