@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/ir"
 	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
 	"github.com/fallowmere/hopgate/proto/hopgate/v1/hopgatev1connect"
@@ -87,6 +88,30 @@ func TestStreamLeavesOnlyAReplicaThatIsSlowerThanItsPeers(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The first replica's link is full for a fifth of each second, so it loses at most a fifth of the checks.
+func TestKnownIssueStreamStaysOnALinkThatIsFullInBursts(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		startedAt := time.Now().Add(-50 * time.Millisecond) // No burst starts or ends at the time of a record.
+		getDelay := func(name string) time.Duration {
+			if name == "A-r1" && time.Since(startedAt)%time.Second >= 800*time.Millisecond {
+				return 400 * time.Millisecond
+			}
+			return 0
+		}
+		sdk := startFakeNetwork(t, newTopology("AB"), client.Options{}, func(name string) hopgatev1connect.LedgerServiceHandler {
+			return delayedReplica{name: name, getDelay: getDelay}
+		})
+		_ = sdk.FollowLog(t.Context(), "A", client.LogEvents, 0, func(index uint64, record []byte) error {
+			if string(record) != "A-r1" || index == 600 {
+				return errDone
+			}
+			return nil
+		})
+		duration := time.Since(startedAt)
+		knownissue.Expect(t, duration > 10*time.Second, "a stream stays for "+duration.String()+" on a replica whose link is full in bursts")
+	})
 }
 
 // silentReplica answers no write.

@@ -55,10 +55,7 @@ links: [{between: [a, b], protocol: light_client}, {between: [c, b], protocol: l
 		if now := f.World.Elapsed(); slices.Contains(replicas, from) && slices.Contains(replicas, to) {
 			startAt := max(idleAt[from+to], now)
 			idleAt[from+to] = startAt + time.Duration(len(frame))*time.Second/replicationRate
-			// The transport reports the progress of a large frame, which would otherwise look like a silent leader.
-			for partAt := startAt + 100*time.Millisecond; partAt < idleAt[from+to]; partAt += 100 * time.Millisecond {
-				f.World.After(partAt-now, func() { f.World.Post(to, func() { f.GetReplica(to).ReceivePartialFrame(from) }) })
-			}
+			f.reportFrameParts(from, to, len(frame), replicationRate, startAt)
 			f.World.SetLinkDelay(from, to, idleAt[from+to]-now)
 		} else if isDelivery(frame) {
 			f.uploadedBytes += len(frame)

@@ -177,6 +177,17 @@ func TestStandbyClaimsOnTimeWhileThePrimaryProposerStalls(t *testing.T) {
 	}
 }
 
+// The standby gets its checkpoints up to 400 ms late, and the primary has claimed them by then.
+func TestKnownIssueStandbyProposerMissesShortStalls(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, optimistic.Name, ir.Second)
+	f.measureRelay(2 * time.Second)
+	f.stallRepeatedly(f.profile.KeySets[optimistic.RoleProposer].Members[0], 700*time.Millisecond, 300*time.Millisecond)
+	f.measureRelay(4 * time.Second)
+	p99 := f.measureRelay(10 * time.Second).p99
+	knownissue.Expect(t, p99 > 150*time.Millisecond, fmt.Sprintf("p99 is %s after 4 s of the primary proposer's stalls", p99))
+}
+
 func TestProposerRepeatsItsClaimsToANewLeaderAtOnce(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, optimistic.Name, 10*ir.Second)

@@ -54,6 +54,18 @@ func TestStandbyKeepsALinkAlthoughTheSlowPrimaryWinsRaces(t *testing.T) {
 	}
 }
 
+// reportFrameParts calls the replica to as the transport does for a frame that arrives at bytesPerSecond from startAt: after
+// each part of 32 KiB but the last, if 100 ms have passed since startAt and the previous call.
+func (f *fixture) reportFrameParts(from, to string, frameSize, bytesPerSecond int, startAt time.Duration) {
+	const partSize, minInterval = 32 << 10, 100 * time.Millisecond
+	for size, reportedAt := partSize, startAt; size < frameSize; size += partSize {
+		if partAt := startAt + time.Duration(size)*time.Second/time.Duration(bytesPerSecond); partAt-reportedAt >= minInterval {
+			f.World.After(partAt-f.World.Elapsed(), func() { f.World.Post(to, func() { f.GetReplica(to).ReceivePartialFrame(from) }) })
+			reportedAt = partAt
+		}
+	}
+}
+
 func TestRelayerOnASlowLinkUploadsLargeBatchesOnce(t *testing.T) {
 	t.Parallel()
 	const bytesPerSecond, messageCount, payloadSize = 500_000, 20, 200_000
@@ -64,11 +76,7 @@ func TestRelayerOnASlowLinkUploadsLargeBatchesOnce(t *testing.T) {
 			uploadedBytes += len(frame)
 			startAt := max(idleAt[from+to], f.World.Elapsed())
 			idleAt[from+to] = startAt + time.Duration(len(frame))*time.Second/bytesPerSecond
-			// The transport reports the parts of a large frame at this interval.
-			const partInterval = 100 * time.Millisecond
-			for partAt := startAt + partInterval; partAt < idleAt[from+to]; partAt += partInterval {
-				f.World.After(partAt-f.World.Elapsed(), func() { f.World.Post(to, func() { f.GetReplica(to).ReceivePartialFrame(from) }) })
-			}
+			f.reportFrameParts(from, to, len(frame), bytesPerSecond, startAt)
 			f.World.SetLinkDelay(from, to, idleAt[from+to]-f.World.Elapsed())
 		}
 		return true

@@ -34,7 +34,7 @@ func TestSlowOscillatorOfALeaderCausesNoEarlyBlockAndNoStaleRead(t *testing.T) {
 			g.startLoad(97 * time.Millisecond)
 			g.repeat(7*time.Millisecond, func() {
 				g.readWith(leader, func(replica *Replica, done func(statemachine.Machine, *ir.Error)) {
-					replica.readByLease(ir.Time(g.world.Now().UnixMilli()), done)
+					replica.readByLease(0, done) // A caller whose clock is right could cause a Raft round.
 				})
 			})
 			if g.world.RunFor(150 * time.Second); g.findLeader() != leader || len(g.blocks) < 1000 {

@@ -134,3 +134,24 @@ func TestKnownIssueLeaderThatLosesInboundFramesStays(t *testing.T) {
 	hasMoved := g.world.RunUntil(func() bool { return !leader.node.IsLeader() }, 20*time.Second)
 	knownissue.Expect(t, !hasMoved, "a leader that loses half of its inbound frames stays for 20 s")
 }
+
+// A handover first commits the queued log. At 1.1 times the uplink, the successor leads after 2.3 s.
+func TestKnownIssueLeaderWithAFullUplinkHandsOverLate(t *testing.T) {
+	t.Parallel()
+	const bytesPerSecond, interval = 250_000, 20 * time.Millisecond
+	g, leader, _ := newLoadedGroup(t, 1, useOwnHosts)
+	var idleAt time.Duration
+	g.world.Filter = func(from, to string, frame []byte) bool {
+		if from == leader.name {
+			idleAt = max(idleAt, g.world.Elapsed()) + time.Duration(len(frame))*time.Second/bytesPerSecond
+			g.world.SetLinkDelay(from, to, idleAt-g.world.Elapsed())
+		}
+		return true
+	}
+	padding := strings.Repeat("x", 3*bytesPerSecond/int(time.Second/interval)/len(g.getOthers(leader)))
+	startedAt := g.world.Elapsed()
+	g.repeat(interval, func() { g.submit(leader, fmt.Sprint(g.world.Elapsed(), padding)) })
+	g.waitForSuccessor(leader, time.Minute)
+	duration := g.world.Elapsed() - startedAt
+	knownissue.Expect(t, duration > 3*time.Second, fmt.Sprintf("a leader whose log needs three times its uplink is replaced after %s", duration))
+}

@@ -49,15 +49,25 @@ func TestSlewGainsNoTime(t *testing.T) {
 }
 
 func TestFrequencyCorrectionAndBackwardSlewPassUnchanged(t *testing.T) {
-	for _, gainPPM := range []int{500, 0, -500, -83_333} {
+	for _, gainPPM := range []int{0, -500, -83_333} {
 		m := &machine{}
-		clock := m.newClock()
-		m.runFor(t, clock, frequencyPeriod+sampleInterval, time.Millisecond, gainPPM)
-		start := m.system
-		// The estimate's rounding loses up to 1 ns per sample.
-		if counted := m.runFor(t, clock, time.Minute, time.Millisecond, gainPPM); (m.system - start - counted).Abs() > time.Microsecond {
-			t.Errorf("at %d ppm the clock counts %s of %s", gainPPM, counted, m.system-start)
+		if counted := m.runFor(t, m.newClock(), frequencyPeriod+time.Minute, time.Millisecond, gainPPM); counted != m.system {
+			t.Errorf("at %d ppm the clock counts %s of %s", gainPPM, counted, m.system)
 		}
+	}
+}
+
+func TestCorrectionOfASlowOscillatorPassesAfterOnePeriod(t *testing.T) {
+	const gainPPM, duration = 500, frequencyPeriod + sampleInterval
+	m := &machine{}
+	clock := m.newClock()
+	if counted := m.runFor(t, clock, duration, time.Millisecond, gainPPM); counted < m.raw || counted > m.system {
+		t.Errorf("in the first period the clock counts %s, expected %s to %s", counted, m.raw, m.system)
+	}
+	start := m.system
+	// The estimate's rounding loses up to 1 ns per sample.
+	if counted := m.runFor(t, clock, 2*duration, time.Millisecond, gainPPM); (m.system - start - counted).Abs() > 2*duration/sampleInterval {
+		t.Errorf("after the first period the clock counts %s of %s", counted, m.system-start)
 	}
 }
 

@@ -222,3 +222,39 @@ func TestNewLeaderKeepsTheDebtsAtARateLimit(t *testing.T) {
 		})
 	}
 }
+
+// The overloaded path has no link of delta, and no message is resent.
+func TestOutageOfAnUnrelatedLedgerDoesNotDelayALimit(t *testing.T) {
+	for name, outageDuration := range map[string]time.Duration{"no outage": 0, "an outage": 12 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			n := startSquare(t, "")
+			n.World.Partition(n.listReplicas(delta), slices.Concat(n.listReplicas(alpha), n.listReplicas(gamma)))
+			n.World.RunFor(outageDuration)
+			if faults := n.describeFaults(); (faults != "") != (outageDuration > 0) {
+				t.Fatalf("the faults are %q after an outage of %s", faults, outageDuration)
+			}
+			n.World.Heal()
+			n.World.RunFor(15 * time.Second)
+			var nextSubmissionAt time.Duration
+			n.World.Filter = func(_, to string, frame []byte) bool {
+				if clientwire.Kind(frame[0]) != clientwire.KindSubmit || !slices.Contains(n.listReplicas(beta), to) {
+					return true
+				}
+				isDue := n.World.Elapsed() >= nextSubmissionAt
+				if isDue {
+					nextSubmissionAt = n.World.Elapsed() + 150*time.Millisecond
+				}
+				return isDue
+			}
+			var load offeredLoad
+			startedAt := n.World.Elapsed()
+			for load.refusedCount == 0 && n.World.Elapsed()-startedAt < 20*time.Second {
+				n.offerLoad(&load, alpha, 10, &ir.Send{Destination: gamma, Application: inbox.Name, Via: []ir.LedgerID{alpha, beta, gamma}})
+				n.World.RunFor(loadInterval)
+			}
+			if delay := n.World.Elapsed() - startedAt; delay > 5500*time.Millisecond {
+				t.Errorf("the first refusal comes after %s of overload, expected at most 5.5 s", delay)
+			}
+		})
+	}
+}

@@ -192,6 +192,22 @@ func TestKnownIssueSourceWhoseClocksStayBehindSetsEarlyDeadlines(t *testing.T) {
 	knownissue.Expect(t, isEarly, "a message expires before its timeout has passed")
 }
 
+// Its clocks and its witness agree, but a witness confirms only a step of over 1 s.
+func TestKnownIssueLedgerThatIsUnderASecondBehindDoesNotCatchUp(t *testing.T) {
+	const step, lag = 200 * time.Millisecond, 800 * time.Millisecond
+	n := startPair(t, "light_client")
+	n.exchangeMessages()
+	for offset := step; offset <= lag; offset += step {
+		n.setClocks(alpha, -offset)
+		n.World.RunFor(time.Second)
+	}
+	n.setClocks(alpha, 0)
+	n.World.RunFor(time.Minute)
+	n.exchangeMessages()
+	offset := n.GetReplica(n.GetLeader(alpha)).GetStatus().ClockOffset.Std()
+	knownissue.Expect(t, offset > lag/2, "a minute after the correction of its clocks, a ledger is still "+offset.String()+" behind")
+}
+
 func TestWrongStepOfEitherLedgersClocksMovesNoTime(t *testing.T) {
 	for _, stepped := range [][]ir.LedgerID{{alpha}, {beta}, {alpha, beta}} {
 		n := startPair(t, "light_client")

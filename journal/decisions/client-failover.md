@@ -73,7 +73,7 @@ A stream left only a silent replica. Now a client times a linearizable read on e
 | Streams follow the leader | Not built. It adds their work to a leader that has just taken over, and is wrong if the path to the leader is the slow one |
 | Each message has its time of finality | Not built. It needs a field in five responses, and a baseline from another replica anyway |
 | Move after three lost races in a row | It missed a link that is full in bursts |
-| Move if over a fifth of the races are lost | Chosen. It still finds that link late or not at all |
+| Move if over a fifth of the races are lost | Chosen. It still finds that link late or not at all (`TestKnownIssueStreamStaysOnALinkThatIsFullInBursts`) |
 | Start reads and streams on the leader that the first poll names | Two tests of revocation rely on a start at the first replica. Only writes use the poll's leader, so a first read still waits 500 ms for a first replica that is cut off |
 
 | Fault on the stream's connection, 6 s of each 8 | Before: p50/p90/longest, ms | After |

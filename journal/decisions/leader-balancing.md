@@ -136,5 +136,5 @@ The same commit had a p99 of 231 ms on 64 × 1 and 237 ms on 32 × 2 at 30,000/s
 A hub of 12 links on one machine was made to hand over every 6 s at 7,000 messages/s. Its successor used about 24 ms of CPU per 200 ms, and 35 to 58 ms in the 200 ms around its election, most of the excess for TLS handshakes.
 So the ledger has no large fixed cost to remove. On one core, the rest of a takeover is the backlog of the former leader, which only an earlier move shortens.
 
-With 2 Mbit/s out of a leader, in virtual time, the successor leads after 1.6 to 1.9 s if the log needs up to 1.2 times that rate and the finality delay is 400 ms. At 1.5 to 3 times it mostly takes 2.6 to 7 s, because a handover first commits the queued log.
+With 2 Mbit/s out of a leader, in virtual time, the successor leads after 1.6 to 1.9 s if the log needs up to 1.2 times that rate and the finality delay is 400 ms. At 1.5 to 3 times it mostly takes 2.6 to 7 s, because a handover first commits the queued log. `TestKnownIssueLeaderWithAFullUplinkHandsOverLate` has one such case; 16 variants of it took 2.0 to 11.1 s.
 At more, the followers mostly elect another leader within a second; one case of eight took 8.5 s. With a finality delay of 2 s, a log that just fits took 4.7 to 6.1 s, and one at 60% stayed. A leader could step down and discard its queue instead. That was not built: it looks the same as [a large block on links that are all slow](../bugs/consensus/large-blocks-cause-elections.md), where the block would be lost again and again.

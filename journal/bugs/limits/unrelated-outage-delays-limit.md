@@ -8,6 +8,7 @@
 
 **Fix.** That rule is deleted with [the other onsets](../../decisions/one-limit-rule.md). Only the stopped queue's own backlog is exempt. The first refusal now comes in second 2 or 3, the median second has a p99 of 1.4 to 1.5 s, and nothing expires (four runs).
 
-**Test.** `TestUnrelatedOutageDoesNotDelayALimit`. The limiter no longer learns of other links' outages.
+**Test.** `TestOutageOfAnUnrelatedLedgerDoesNotDelayALimit` runs a whole network in virtual time. The first refusal comes after 4.2 s with and without the outage; before the fix it came after 11.3 and 4.9 s.
+`TestUnrelatedOutageDoesNotDelayALimit` has only the limiter, which no longer learns of other links' outages, so it passes without the fix too.
 
 **Cost.** Resends that overload another hub now make its sources refuse new sends, as any load does.

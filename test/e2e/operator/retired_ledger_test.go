@@ -142,6 +142,17 @@ func TestLenderIsNotRetiredBeforeItsReleaseHasArrived(t *testing.T) {
 	network.MustRun("down", "b")
 	requireFailure(t, network.Run("ledger", "retire", "b", "--force"), refusal)
 	network.MustRun("ledger", "retire", "b", "--force", "--abandon-loans", "--dry-run")
+
+	hasBalance := func(expected string) bool {
+		return strings.Contains(network.MustRun("query", "--ledger", "a", "--app", "lending", "--input", `{"method":"balance","account":"admin"}`), expected)
+	}
+	if !hasBalance("700") {
+		t.Fatal("the balance on a is not 700 while the collateral of 300 is locked")
+	}
+	network.MustRun("up", "b")
+	network.MustRun("chaos", "heal")
+	testnet.WaitUntil(t, "a has released the collateral", func() bool { return hasBalance("1000") })
+	network.MustRun("ledger", "retire", "b")
 }
 
 func TestKnownIssueDrainOmitsRunningRetiredReplicas(t *testing.T) {
