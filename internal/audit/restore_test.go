@@ -139,3 +139,20 @@ func TestKnownIssueAuditAcrossARestoreReportsSettledTwice(t *testing.T) {
 	knownissue.Expect(t, auditor.Finish(audit.ExpectSettled).ViolationsByRule[audit.RuleSettledTwice.Name] == 1,
 		"the audit reports settled_twice for a callback whose first run the restore has undone")
 }
+
+// `resolve --as failed` settles with cancelled, and is valid for any decision without an execution.
+func TestKnownIssueAuditReportsAMismatchForAResolvedExpiry(t *testing.T) {
+	const sequence = 130
+	s := newScenario(buildRegistry(t), sequence)
+	s.setVerdict(sequence, ir.VerdictExpired)
+	settled, decision := s.findEntry(event.Settled, alpha, sequence), s.findDecision(sequence)
+	decision.time = decision.Message.Deadline.Add(ir.Second)
+	settled.time, s.observations[sequence-1].ObservedAt = decision.time.Add(ir.Second), decision.time.Add(2*ir.Second)
+	s.repeatEntry(settled).Kind, s.repeatEntry(settled).Kind = event.OutcomeUnknown, event.Resolved
+	if report := s.runAudit(1); report.Violations > 0 {
+		t.Fatalf("with equal verdicts, expected no violation in: %s", report.FormatText())
+	}
+	settled.Verdict, s.observations[sequence-1].Verdict = ir.VerdictCancelled, ir.VerdictCancelled
+	isReported := slices.ContainsFunc(s.runAudit(1).Examples, func(violation audit.Violation) bool { return violation.Rule == audit.RuleVerdictMismatch })
+	knownissue.Expect(t, isReported, "the audit reports verdict_mismatch for an expired message that was resolved as failed")
+}

@@ -3,6 +3,12 @@
 **Found by** the simulator. Of seeds 1 to 3,000 at commit eeb48b6, only 642 fails, with `false_stop`. A batch that stolen keys forged stops an intact ledger after its restart,
 although the keys are revoked. No check was relaxed for it. It was [fixed later](../bugs/restore/lost-batch-after-service.md#only-the-validators-stop-a-ledger-after-its-restart), when it failed seed 90.
 
+## A resolved expiry
+
+Of seeds 1 to 200 with [the wider bounds of monotonic clocks](../bugs/clocks/slow-oscillator-of-a-leader-makes-followers-early.md), 145 fails with `verdict_mismatch`. It passes on the schedule without them.
+A ledger decides a message as `expired` just after its forced retirement, and the operator resolves it as `cancelled`, as `resolve --as failed` does. `resolve` allows that, but the audit requires equal verdicts.
+So the report is false, and no clock is involved. It is open (`TestKnownIssueAuditReportsAMismatchForAResolvedExpiry`), and the simulator has no exemption for it.
+
 ## Earlier failures
 
 At commit 50b57db seven of those seeds failed, and 16 more of 3,001 to 8,000. Later changes have shifted their schedules.
