@@ -1,6 +1,8 @@
 package retry
 
 import (
+	"slices"
+
 	"github.com/fallowmere/hopgate/internal/gateway/backlog"
 	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/routing"
@@ -9,7 +11,8 @@ import (
 
 // While its quota of early messages is full, a destination drops each resend that arrives before a predecessor's. A
 // channel then advances only to the first such resend per round trip. From rules version 5 on, a resend therefore leaves
-// after those of all earlier messages of its channel, and does not overtake them.
+// after those of all earlier messages of its channel, and does not overtake them: it takes their path, or else
+// repeats them over its own.
 
 // findInFlights returns the flight of sequence, or nil if it is 0, settled, past its deadline or without timers.
 func (s *Scheduler) findInFlights(stream *Stream, sequence uint64) *flight {
@@ -44,15 +47,57 @@ func (s *Scheduler) selectPathBehind(
 		return route.Path
 	}
 	f := s.findInFlights(stream, predecessor)
-	if f == nil || f.State != stateSent || f.Attempt.Path == route.Path {
+	if f == nil || !s.mayOvertake(stream, f, predecessor, route) {
 		return route.Path
 	}
 	earlier := routing.Route{Path: f.Attempt.Path, Floor: routing.GetFloor(s.block.Registry, f.Attempt.Path)}
-	mayOvertake := stream.getSentTime(f, predecessor).Add(earlier.Floor+overdueSlackPerHop) >= s.block.Time.Add(route.Floor)
-	if mayOvertake && earlier.Floor <= route.Floor+s.GetRoundTrip(route.Path) &&
+	if earlier.Floor <= route.Floor+s.GetRoundTrip(route.Path) &&
 		s.getCondition(stream, earlier.Path).isUsable() && s.canArriveInTime(stream, message, earlier) &&
 		routing.IsAllowed(s.block.Registry, group.NewRouteRequest(s.block, stream.id), earlier.Path) {
 		return earlier.Path
 	}
 	return route.Path
+}
+
+// mayOvertake reports whether an attempt over route in this block may arrive before that of sequence, which is in f.
+func (s *Scheduler) mayOvertake(stream *Stream, f *flight, sequence uint64, route routing.Route) bool {
+	if f.State != stateSent || f.Attempt.Path == route.Path {
+		return false
+	}
+	floor := routing.GetFloor(s.block.Registry, f.Attempt.Path)
+	return stream.getSentTime(f, sequence).Add(floor+overdueSlackPerHop) >= s.block.Time.Add(route.Floor)
+}
+
+// listOvertakenPredecessors returns the messages up to predecessor on its channel that a resend over route may overtake,
+// last first. It returns none if one of them may not take route, or if they exceed maxPredecessorDepth.
+func (s *Scheduler) listOvertakenPredecessors(stream *Stream, predecessor uint64, route routing.Route) (overtaken []*backlog.Message) {
+	for range maxPredecessorDepth {
+		f := s.findInFlights(stream, predecessor)
+		isStored := f != nil && f.State == stateStored && overtaken != nil // The caller has skipped the nearest ones.
+		if f == nil || !isStored && !s.mayOvertake(stream, f, predecessor, route) {
+			return overtaken
+		}
+		group, message := stream.FindGroup(predecessor), stream.messages.LoadMessage(predecessor)
+		if !isStored {
+			if group.NeedsResolution || !routing.IsAllowed(s.block.Registry, group.NewRouteRequest(s.block, stream.id), route.Path) {
+				return nil
+			}
+			overtaken = append(overtaken, message)
+		}
+		predecessor = message.DecodeHeader().Extension.Predecessor
+	}
+	return nil
+}
+
+// repeatPredecessors resends overtaken, a result of listOvertakenPredecessors, over path in the order of their channel. It
+// reports whether the budgets allowed all of that. Their earlier attempts still arrive if path loses these.
+func (s *Scheduler) repeatPredecessors(stream *Stream, overtaken []*backlog.Message, path ir.Path) bool {
+	for _, message := range slices.Backward(overtaken) {
+		group := stream.FindGroup(message.Sequence)
+		f := group.findFlight(message.Sequence)
+		if !s.hasTokens(group.Owner, f, path) || !s.resendMessage(stream, group, f, message, path) || s.block.Work.IsSpent() {
+			return false
+		}
+	}
+	return true
 }

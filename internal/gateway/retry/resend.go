@@ -187,7 +187,13 @@ func (s *Scheduler) resendInOrder(
 		}
 	}
 	path := s.selectPathBehind(stream, group, message, predecessor, route)
-	return (path == route.Path || s.hasTokens(group.Owner, f, path)) && s.resendMessage(stream, group, f, message, path)
+	var overtaken []*backlog.Message
+	if path == route.Path && !group.IsSettlement && s.block.HasRulesV5() {
+		overtaken = s.listOvertakenPredecessors(stream, predecessor, route)
+	}
+	return s.repeatPredecessors(stream, overtaken, path) &&
+		(path == route.Path && overtaken == nil || s.hasTokens(group.Owner, f, path)) &&
+		s.resendMessage(stream, group, f, message, path)
 }
 
 // findWaitingMessage returns the group, the flight and the route for the resend of sequence, if it needs one before
