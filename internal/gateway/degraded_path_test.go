@@ -6,32 +6,55 @@ import (
 	"testing"
 
 	"github.com/fallowmere/hopgate/internal/gateway/gatewaytest"
+	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
+
+// newSlowBypassFixture returns a fixture in which bypass has finalityDelay, and beta stores only a few early messages.
+func newSlowBypassFixture(t *testing.T, finalityDelay ir.Duration) *fixture {
+	t.Parallel()
+	slowBypass := strings.Replace(description, "finality_delay_ms: 700", fmt.Sprintf("finality_delay_ms: %d", finalityDelay), 1)
+	n := gatewaytest.New(t, 1, slowBypass, script{})
+	f := &fixture{n, t, n.GetLedger("alpha"), n.GetLedger("hub"), n.GetLedger("beta")}
+	f.reviseLedger(beta, func(ledger *registry.Ledger) { ledger.Limits.EarlyBytes = 2 << 10 })
+	return f
+}
+
+// sendPartlyPinnedChannel sends 60 ordered messages with timeout, pins one in pinInterval to transit, and returns how
+// many execute.
+func (f *fixture) sendPartlyPinnedChannel(transit ir.LedgerID, pinInterval int, timeout ir.Duration) (executedCount uint64) {
+	for index := range 60 {
+		send := newOrderedSend("c")
+		if send.Timeout = timeout; (index+1)%pinInterval == 0 {
+			send.Via = []ir.LedgerID{alpha, transit, beta}
+		}
+		f.alpha.Post(send)
+		f.Run(100)
+	}
+	f.Settle(2 * ir.Minute)
+	return f.beta.GetOverview(f.Now).Totals.Executed
+}
 
 // A lost attempt leaves the path over hub degraded. The messages that are not pinned to it are then resent over bypass,
 // which is 3 s slower.
 func TestPartlyPinnedChannelRecoversFromALossAtAFullQuota(t *testing.T) {
 	for _, pinInterval := range []int{2, 3, 5} {
 		t.Run(fmt.Sprint("one message in ", pinInterval, " is pinned"), func(t *testing.T) {
-			t.Parallel()
-			slowBypass := strings.Replace(description, "finality_delay_ms: 700", "finality_delay_ms: 3200", 1)
-			n := gatewaytest.New(t, 1, slowBypass, script{})
-			f := &fixture{n, t, n.GetLedger("alpha"), n.GetLedger("hub"), n.GetLedger("beta")}
-			f.reviseLedger(beta, func(ledger *registry.Ledger) { ledger.Limits.EarlyBytes = 2 << 10 })
+			f := newSlowBypassFixture(t, 3200)
 			f.dropFirstAttempts(1)
-			for index := range 60 {
-				send := newOrderedSend("c")
-				if send.Timeout = 20 * ir.Second; (index+1)%pinInterval == 0 {
-					send.Via = []ir.LedgerID{alpha, hub, beta}
-				}
-				f.alpha.Post(send)
-				f.Run(100)
-			}
-			f.Settle(2 * ir.Minute)
-			expectEqual(t, "the count of executed messages", f.beta.GetOverview(f.Now).Totals.Executed, 60)
+			expectEqual(t, "the count of executed messages", f.sendPartlyPinnedChannel(hub, pinInterval, 20*ir.Second), 60)
 			expectAtMost(t, "the retry count", f.countRetries(), 2*60)
 		})
 	}
+}
+
+func TestChannelThatIsPinnedToASlowPathNeedsNoEarlyQuota(t *testing.T) {
+	executedCount := newSlowBypassFixture(t, 6000).sendPartlyPinnedChannel(bypass, 1, ir.Minute)
+	expectEqual(t, "the count of executed messages", executedCount, 60)
+}
+
+func TestKnownIssueChannelPartlyPinnedToASlowPathExpires(t *testing.T) {
+	executedCount := newSlowBypassFixture(t, 6000).sendPartlyPinnedChannel(bypass, 3, ir.Minute)
+	knownissue.Expect(t, executedCount < 60, fmt.Sprintf("%d of 60 messages execute: unpinned resends overtake their predecessors", executedCount))
 }

@@ -23,6 +23,8 @@ Two more were not built. Delaying the pinned resend would block the other channe
 (`retry/channel_order.go`). Their attempts on the detour still arrive, so they do not depend on the degraded path.
 
 **Not fixed.** The search ends at 64 predecessors, and nothing is repeated then. A channel that is pinned to two paths in turn still has `TestKnownIssueAlternatingPinnedPathsExpireAtAFullQuota`.
+The reverse case remains too, and had no attempt: if the pinned path is over a round trip slower, the unpinned resends do not follow it, and the pinned ones cannot be repeated.
+Seed 1918 of 702a6d2a fails `needless_expiry` that way, with and without this fix. `TestKnownIssueChannelPartlyPinnedToASlowPathExpires` shows it.
 
 **Test.** `TestPartlyPinnedChannelRecoversFromALossAtAFullQuota`, with a timeout of 20 s. Without the fix, 16 of 60 messages execute if one in 2 or 3 is pinned. Seed 12 of that build passes.
 
