@@ -200,6 +200,7 @@ linters:
             - { pkg: github.com/fallowmere/hopgate/internal/sim, desc: only tests import row 8 }
             - { pkg: github.com/fallowmere/hopgate/internal/testnet, desc: only tests import row 8 }
             - { pkg: github.com/fallowmere/hopgate/internal/virtualnet, desc: only tests import row 8 }
+            - { pkg: github.com/fallowmere/hopgate/internal/virtualtime, desc: only tests import row 8 }
             - { pkg: github.com/fallowmere/hopgate/protocol/protocoltest, desc: only tests import row 8 }
             - { pkg: github.com/fallowmere/hopgate/test/, desc: only tests import row 8 }
         pure:
@@ -224,13 +225,18 @@ linters:
     forbidigo:
       forbid:
         - { pattern: '^time\.(Now|Since|Until|After|AfterFunc|Sleep|NewTimer|NewTicker)$', msg: deterministic code takes its time from the block or from actor.Environment }
+        - { pattern: '^synctest\.Test$', msg: 'call virtualtime.Run, because synctest.Test can crash the race detector' }
   exclusions:
     generated: lax
     presets: [std-error-handling]
     rules:
       - linters: [forbidigo]
         path: _test\.go$
+        text: deterministic code
       - linters: [forbidigo]
+        path: ^internal/virtualtime/virtualtime\.go$
+      - linters: [forbidigo]
+        text: deterministic code
         path-except: ^(app|apps|client/internal/ordering|event|ir|merkle|proofjson|protocol|registry|signature|verifier|internal/(agent|agents|balance|gateway|inspect|jsontree|ledger|linkquery|linkstate|outcomelog|pacing|relayer|routing|share|stage|statemachine|wire))/
 formatters:
   enable: [gofmt]

@@ -4,13 +4,14 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/fallowmere/hopgate/internal/virtualtime"
 	"github.com/fallowmere/hopgate/ir"
 )
 
 func TestKeyedResubmissionWaitsForCapacityOrASlot(t *testing.T) {
 	for _, released := range []string{"capacity", "slot", "both"} {
 		t.Run(released, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			virtualtime.Run(t, func(t *testing.T) {
 				c := &Client{keyedLimits: map[ir.LedgerID]*keyedLimit{}}
 				releaseCapacity := c.acquireResubmissionSlot(1, maxKeyedBytes, true)
 				var releaseSlot func(error)

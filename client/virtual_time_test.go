@@ -9,10 +9,10 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/internal/virtualtime"
 )
 
 // The fake replicas listen in memory, because a real socket would keep virtual time from advancing.
@@ -22,7 +22,7 @@ func init() { client.SetDialer(dialMemory) }
 // timeout depends on the speed of the machine.
 func runInVirtualTime(t *testing.T, test func(*testing.T)) {
 	t.Helper()
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
 		// The clock stops after the last cleanup. Goroutines that wait for a timer must have ended by then.
 		t.Cleanup(func() { time.Sleep(time.Hour) })
 		test(t)

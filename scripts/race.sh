@@ -10,7 +10,7 @@ trap 'rm -rf "$report_directory"' EXIT
 export GOFLAGS="$(go env GOFLAGS) -race" GORACE="log_path=$report_directory/race atexit_sleep_ms=0"
 
 status=0
-go test -tags long ./client/... ./signature ./internal/{api,archive,bench,explorer,keys,metrics,netdir,node,transport} \
+go test -tags long ./client/... ./signature ./internal/{api,archive,bench,explorer,keys,metrics,netdir,node,transport,virtualtime} \
   ./internal/{audit,storage}/... ./internal/cli/messagecmd ./test/e2e/{api,archive,commands,explorer,sdk} || status=$?
 for report in "$report_directory"/race.*; do
   [ ! -e "$report" ] || { cat "$report"; status=1; }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/keys"
 	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/virtualtime"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/proto/hopgate/v1/hopgatev1connect"
 )
@@ -63,7 +64,7 @@ func callSubmitStream(t *testing.T, replica Replica, message string, duration ti
 }
 
 func TestStreamThatOutlastsTheLeadershipGetsItsAnswer(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
 		replica := newElectingReplica(t, ledger.Status{Leader: true})
 		replica.onSubmit = func(done func([]byte, *ir.Error)) {
 			replica.setStatus(ledger.Status{Leader: true, LeaderName: "A-r1", SuccessorName: "A-r3"})
@@ -92,7 +93,7 @@ func TestSubmissionWaitsForAnElectionThatIsUnderWay(t *testing.T) {
 		for winner, expected := range map[*ledger.Status]time.Duration{
 			{Leader: true}: electionDuration, {LeaderName: "A-r2"}: electionDuration, {IsElecting: true}: maxElectionWait,
 		} {
-			synctest.Test(t, func(t *testing.T) {
+			virtualtime.Run(t, func(t *testing.T) {
 				replica, startedAt := newElectingReplica(t, ledger.Status{IsElecting: true}), time.Now()
 				time.AfterFunc(electionDuration, func() {
 					synctest.Wait() // This orders the change after the tasks, as the actor does.

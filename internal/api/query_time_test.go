@@ -2,10 +2,10 @@ package api
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/inspect"
+	"github.com/fallowmere/hopgate/internal/virtualtime"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -25,7 +25,7 @@ func (slowQuery) RunStep() (inspect.QueryResult, bool) {
 }
 
 func TestSlowQueriesGetHalfOfTheActor(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
 		const queryCount = 20
 		s := &server{scheduler: newScheduler(func(event func()) bool {
 			event()

@@ -5,12 +5,14 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/fallowmere/hopgate/internal/virtualtime"
 )
 
 // The times in these tests are virtual.
 
 func TestBacklogOfOneQueueDelaysNeitherTheActorNorAnotherQueue(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
 		const taskCount, taskDuration = 1000, time.Millisecond
 		var maxEventDuration time.Duration
 		s := newScheduler(func(event func()) bool {
@@ -47,7 +49,7 @@ func TestBacklogOfOneQueueDelaysNeitherTheActorNorAnotherQueue(t *testing.T) {
 }
 
 func TestOneEventRunsFewOfTheTasksThatItStarts(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
 		s, runCount := newScheduler(func(func()) bool { return false }), 0
 		var queue taskQueue
 		for range 100 {

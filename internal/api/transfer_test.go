@@ -11,9 +11,9 @@ import (
 	"strings"
 	"testing"
 	"testing/iotest"
-	"testing/synctest"
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/virtualtime"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -32,7 +32,7 @@ func TestBodyIsRefusedBeyondTheShare(t *testing.T) {
 }
 
 func TestStreamMayIdleOnlyBetweenMessages(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
 		server, client := net.Pipe()
 		memory := &reservation{account: &account{pool: &pool{capacity: 100, share: 100}}}
 		body := &meteredBody{ReadCloser: server, memory: memory, maxSize: 10, mayIdle: true}
@@ -52,7 +52,7 @@ type pipeWriter struct {
 func (w pipeWriter) Write(data []byte) (int, error) { return w.pipe.Write(data) }
 
 func TestResponseEndsOnlyWhenItsReaderStalls(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
 		const readCount = 5
 		server, client := net.Pipe()
 		writer := &timedWriter{ResponseWriter: pipeWriter{pipe: server}}

@@ -9,11 +9,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/fallowmere/hopgate/client"
 	"github.com/fallowmere/hopgate/internal/testnet"
+	"github.com/fallowmere/hopgate/internal/virtualtime"
 	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
 )
 
@@ -57,7 +57,7 @@ func TestHandlerWithStoppedNetwork(t *testing.T) {
 }
 
 func TestViewersShareOneFetch(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
 		var fetchCount atomic.Int64
 		shared := &cache[int64]{fetch: func(context.Context, int64) (int64, error) {
 			time.Sleep(responseTimeout / 2)
@@ -83,7 +83,7 @@ func TestViewersShareOneFetch(t *testing.T) {
 
 // TestSilentLedger runs on a fake clock.
 func TestSilentLedger(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
 		silent := &cache[int]{fetch: func(ctx context.Context, _ int) (int, error) {
 			<-ctx.Done()
 			return 0, errors.New("silent")

@@ -5,10 +5,12 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+
+	"github.com/fallowmere/hopgate/internal/virtualtime"
 )
 
 func TestBlockedLogOutputDropsAndCountsLines(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
 		reader, writer := io.Pipe()
 		queue := NewLogQueue(writer)
 		for range 1 + maxQueuedLineCount + 7 {

@@ -8,11 +8,11 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/deploy"
 	"github.com/fallowmere/hopgate/internal/netdir"
+	"github.com/fallowmere/hopgate/internal/virtualtime"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol/standard"
 	"github.com/fallowmere/hopgate/registry"
@@ -79,7 +79,7 @@ func TestChangeWaitsForTheSequencerUntilTheTimeout(t *testing.T) {
 		"read-only, then up":   {true, timeout / 2, ""},
 		"read-only throughout": {true, 2 * timeout, ir.CodeUnavailable},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.Run(t, func(t *testing.T) {
 			n := newFakeNetwork(t, 0)
 			n.isDown["a"], n.isReadOnly["a"] = !test.isReadOnly, test.isReadOnly
 			defer time.AfterFunc(test.outage, func() {

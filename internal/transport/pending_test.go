@@ -6,8 +6,9 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/fallowmere/hopgate/internal/virtualtime"
 )
 
 type hostConnection struct {
@@ -51,7 +52,7 @@ func TestHandshakeSizeIsLimitedUntilRelease(t *testing.T) {
 }
 
 func TestHandshakeRateServesHostsInTurn(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
 		const connectionCount = handshakeBurst + 2*handshakesPerSecond
 		limiter := NewHandshakeLimiter(connectionCount + 1)
 		var startedCount atomic.Int64

@@ -16,6 +16,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/ledger/raftlog"
 	"github.com/fallowmere/hopgate/internal/storage"
 	"github.com/fallowmere/hopgate/internal/storage/diskfile"
+	"github.com/fallowmere/hopgate/internal/virtualtime"
 )
 
 // boundedFS refuses to create a file while the files in memory take its capacity.
@@ -65,7 +66,7 @@ func openStalledStream(t *testing.T, fs vfs.FS) (*derivedLoad, io.ReadCloser) {
 }
 
 func TestStreamThatWouldFillTheDiskIsRevoked(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
 		const capacity = 1 << 20
 		memory := vfs.NewMem()
 		load, stream := openStalledStream(t, newBoundedFS(memory, capacity))
@@ -86,7 +87,7 @@ func TestStreamThatWouldFillTheDiskIsRevoked(t *testing.T) {
 }
 
 func TestLogThatIsKeptForAFollowerLeavesFreeSpace(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
 		const capacity = 1 << 20
 		memory := vfs.NewMem()
 		disk := openSmallDisk(t, newBoundedFS(memory, capacity))

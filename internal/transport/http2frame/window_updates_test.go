@@ -5,8 +5,9 @@ import (
 	"encoding/binary"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/fallowmere/hopgate/internal/virtualtime"
 )
 
 const maxHeldCredit = 64 << 10
@@ -23,7 +24,7 @@ func encodeWindowUpdate(increment uint32) []byte {
 }
 
 func TestWindowUpdatesWaitOnlyForTheNextFrameOrTheCreditLimit(t *testing.T) {
-	synctest.Test(t, checkHeldUpdates)
+	virtualtime.Run(t, checkHeldUpdates)
 }
 
 func checkHeldUpdates(t *testing.T) {
@@ -58,7 +59,7 @@ func checkHeldUpdates(t *testing.T) {
 }
 
 func TestWindowUpdatesOfSlowReaderAreWrittenEverySecond(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
 		var actual writeRecorder
 		writer, update := NewWindowUpdateWriter(&actual, 0, maxHeldCredit), encodeWindowUpdate(4096)
 		for range 6 {
