@@ -30,6 +30,7 @@ The fix had also halved the entries, so that the next append would come first. T
 | 170 ms before finality | 179; 231 | 268 | 8 | 567 | 1,273 |
 
 That machine's disk was fast, with 0.3 to 0.7 ms per write, so the runs show the stage but not the 400 ms. That those had the same cause is an inference.
+**The longer lead did not end the regression:** two of three [later runs](one-large-machine.md#result) of 60 s had 449 and 499 ms, mostly in `apply` at the hubs.
 
 | Other suspect | Measured |
 |---|---|

@@ -5,6 +5,27 @@
 The targets on 32 cores were a p99 of 150 ms at 30,000 messages/s with no more CPU than 54749450, 500 ms for 1 KiB payloads at 20,000/s, and 1 s for a burst to 60,000/s towards one destination.
 All runs had 32 EPYC vCPUs on a host with other tenants, an 8 MB history and a 16 MB event log. Unless stated, a row is one run of 40 s with a 5 s window and a clean audit. Compare only the rows of one table.
 
+## Result
+
+**The targets are missed, and two of three runs are worse than 54749450.** The commits alternated, as root, for 60 s each with a 15 s window and a warm-up of 5 s. The first pair warmed the machine. Every audit was clean, without a retry.
+
+| Commit | p50; p99; p99.9, ms | CPU, µs | Disk, KB | Stolen; I/O wait, % | Mean disk write, ms | The slowest 1%, ms |
+|---|---|---|---|---|---|---|
+| (54749450) | 99; 183; 220 | 589 | 11.2 | 1.3; 2.7 | 0.8 | `block_wait` 80, `submit` 63, `relay` 20, `signing` 19, `apply` 12 |
+| (f7822c38) | 85; 174; 302 | 589 | 11.8 | 2.1; 4.5 | 1.5 | `submit` 59, `block_wait` 53, `apply` 36, `relay` 28, `signing` 23 |
+| 54749450 | 95; 171; 201 | 538 | 11.3 | 2.1; 4.0 | 1.5 | `block_wait` 74, `submit` 62, `relay` 17, `signing` 13, `apply` 10 |
+| f7822c38 | 84; **499**; 746 | 571 | 11.7 | 0.5; 3.7 | 1.4 | `apply` 294, `commit` 88, `signing` 66, `relay` 43, `block_wait` 42, `prepare` 36, `submit` 33 |
+| 54749450 | 93; 171; 202 | 536 | 11.3 | 1.5; 4.7 | 1.8 | `block_wait` 74, `submit` 65, `relay` 17, `signing` 13, `apply` 10 |
+| f7822c38 | 85; **449**; 967 | 565 | 11.6 | 0.4; 6.7 | 2.7 | `apply` 262, `relay` 171, `signing` 110, `block_wait` 41, `submit` 38, `commit` 25 |
+| 54749450 | 87; 157; 177 | 511 | 11.3 | 0.1; 2.6 | 0.8 | `block_wait` 74, `submit` 63, `relay` 11, `signing` 7, `apply` 6 |
+| f7822c38 | 77; **138**; 160 | 556 | 11.8 | 0.1; 2.7 | 0.8 | `block_wait` 60, `submit` 49, `relay` 13, `signing` 8, `apply` 6 |
+
+The two bad runs have about 145 ms in their calm seconds, and stalls of 0.5 to 1 s for 20 to 25 s. Nearly all of their `apply` is at the two hubs. They occur when the mean disk write takes over 1 ms, which 54749450 tolerates.
+
+**The cause is not established.** The likeliest is the [write of a block's commit](cost-of-rules-5.md#the-cause-of-the-longer-tail), whose wait counts as `apply`. In 54749450 a majority's writes hide a stall of one replica's log. Now the leader and each signer
+wait for their own, and 170 ms of lead cover no stall of 500 ms. The shorter ticks also write 4% more. The next step is to time each hub replica's log writes, and to look for what stalls one log alone:
+its state commit, its compaction, or the creation of a segment while others are deleted. The shorter runs below, with a 5 s window, did not show these stalls.
+
 ## The interval
 
 I logged each leader's level once a second. At the peak the machine is 62% busy, just above the limit of 60% for ticks of 56 ms, so nearly all ledgers had 70 ms, although a third of the cores were idle and publications took 2.5 ms.
@@ -32,13 +53,13 @@ And a leader without earlier messages drops the level of its election if the loa
 | With `MADV_HUGEPAGE` for the heaps | 78; 146 | 561 | 0.8 | 15 |
 
 Two later runs of 60 s with a 15 s window were each the second on a new machine, after only 12 s of load. One lost 5.2% to the host. Its generator lagged by 942 ms, and its p99 of 1,085 ms was nearly all `submit`.
-The other, of 41ac0a64, had 557 ms and 605 µs with 0.2% stolen, mostly in `signing`, `apply` and `commit` of `hub-a`. 54749450 then had 162 ms and 524 µs. Both had half as much kernel time again as a warm machine.
+The other, of 41ac0a64, had 557 ms and 605 µs with 0.2% stolen, mostly in `signing`, `apply` and `commit` of `hub-a`. 54749450 then had 162 ms and 524 µs. I blamed the cold machine for that, wrongly: the final series has the same stalls.
 
 Three fifths of the gain of huge pages were kernel time, probably the first use of memory, which a long run pays once. They [stay out](cpu-roofline.md#options).
 
 ## CPU
 
-**The shorter ticks cost 4 to 5% more CPU, and I found nothing to pay for them.** The profile of 63e33411 is that of the [roofline](cpu-roofline.md): signature checks 21%, `Apply` 21%, system calls 14%, decoding 13%.
+**The shorter ticks cost 4 to 5% more CPU, the final series has 5 to 9% more than 54749450, and I found nothing to pay for them.** The profile of 63e33411 is that of the [roofline](cpu-roofline.md): signature checks 21%, `Apply` 21%, system calls 14%, decoding 13%.
 These are the signatures that the replicas check in `Prepare` per second, in virtual time with ticks of 56 ms:
 
 | Anchors | Donors | Witnesses' checkpoints | Client transactions | Claims | Cursors |
