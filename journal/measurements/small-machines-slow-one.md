@@ -7,6 +7,8 @@ One machine cannot answer these, because its processes share their cores, their 
 1. At 30,000 messages/s on 64 one-core machines, who makes the slowest 1% late in `relay`: the relayer, the attestors or the receiver? Does each change of the flow control, the relayers and the balancer remove its part?
 2. What is the p99 on 64 × 1, 32 × 2 and 16 × 2 cores, in alternation with 54749450?
 3. What does one machine with a slow disk, a lossy link, 2 Mbit/s or a healed cut cost?
+4. At twice the capacity of 16 × 2 cores, how late are accepted messages, and do all of them settle?
+5. If those targets hold: does the p99 stay level for 25 minutes with the real window on 32 × 2, and what is it on the 163-ledger network?
 
 ## Method
 
