@@ -26,3 +26,4 @@ Runs and profiles, the failed ones included. Each names its commit.
 - [What the fixes of rules version 5 cost](cost-of-rules-5.md)
 - [One slow machine among small ones](small-machines-slow-one.md)
 - [The peak, large payloads and bursts on one large machine](one-large-machine.md)
+- [Overload and neighbours on a small network](overload-on-a-small-network.md)

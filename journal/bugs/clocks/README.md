@@ -20,3 +20,4 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [The start and the end of a slew shorten a delay](start-and-end-of-a-slew-shorten-a-delay.md) | `TestStartAndEndOfASlewShortenNoDelay` |
 | [Slews and small clock steps shortened finality delays and challenge windows](slews-and-small-steps-shorten-delays.md) | `TestSlewShortensNoDelayAndNoWindow` |
 | [A clock step at a takeover shortened a challenge window](step-at-a-takeover-shortens-a-window.md) | `TestClockStepsOnBothSidesOfAHandoverShortenNoWindow` |
+| [With a slow oscillator on the leader, followers applied blocks early, and a lease read was stale](slow-oscillator-of-a-leader-makes-followers-early.md) | `TestSlowOscillatorOfALeaderCausesNoEarlyBlockAndNoStaleRead` |

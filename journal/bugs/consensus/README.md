@@ -31,3 +31,4 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [A rolling restart with one member down left a ledger waiting for its witness](rolling-restart-waits-for-witness.md) | `TestRollingRestartWithAMemberDownNeedsNoWitness` |
 | [The balancer's guards kept a leader on a slow or saturated machine](guards-keep-a-slow-leader.md) | `TestLeaderLeavesASlowDiskAfterElections` |
 | [A hung leader was replaced late in the first 10 s of a load](hung-leader-early-in-a-load.md) | `TestHungLeaderIsReplacedInHalfASecondEarlyInALoad` |
+| [A new leader connected to every replica of every neighbour](new-leader-connects-to-every-neighbouring-replica.md) | `TestNewLeaderConnectsOnlyToItsNeighboursLeadersAndFirstReplicas` |

@@ -24,3 +24,4 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [A standby relayer yielded to a slow primary](standby-yields-to-slow-relayer.md) | `TestStandbyKeepsItsLinksWhenASlowPrimaryReturns` |
 | [After an outage of an unrelated link, an overload was limited late, and messages expired](unrelated-outage-delays-limit.md) | `TestUnrelatedOutageDoesNotDelayALimit` |
 | [After claims were voided, the source refused sends for an idle link](voided-claims-make-the-source-refuse.md) | `TestVoidedClaimsMakeTheSourceRefuseNothing` |
+| [Agents restarted their search for a leader with every request](agents-restart-their-search-for-a-leader.md) | `TestRelayersConnectOnlyToTheLeadersOfTheirLinks` |

@@ -82,3 +82,4 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | ["Retry later" was stored under a key for 24 hours](transient-refusal-stays-under-its-key.md) | `TestRateLimitOfTheSourceLeavesTheKeyOfASingleSendUnused` |
 | [A worker's lease did not run while its machine was suspended](lease-ignores-suspension.md) | `TestWorkerHandlesNoEntryAfterASuspensionBeyondItsLease` |
 | [A test edits the registry of a running client](test-edits-the-registry-of-a-running-client.md) | `TestRepeatedReconciliationKeepsALaterStopAfterAFailedRefresh` |
+| [Tests in virtual time crash the race detector](virtual-time-crashes-race-detector.md) | `TestStreamLeavesOnlyAReplicaThatIsSlowerThanItsPeers` |
