@@ -48,3 +48,80 @@ One run of 90 s each, on the same machines, whose hosts' speed changes by the mi
 | 1332a9b5 | A late leader moves, and a busy one stays | 107; 235 | | The 4 s before a move |
 | e93daa30 | Standbys race; the fastest signers | 125; 395 | 350; 14,139 | A hub's handover costs 3 s with a p99 of 800 ms. On 16 × 2, `hub-b` moved four times in 7 s, and `core-13` was then limited for 47 s |
 | 1661b6e1 | Claims follow a new leader at once | 111; 345 | 256; 771 | Both hubs stayed late for 20 s before they moved |
+| c537869c, on new machines from here on | One rule for limits; cheap handovers for clients and neighbours | 123; 377 | 273; 610 | Stolen time on two followers' hosts gave four ledgers ticks of 200 to 280 ms |
+| 6375609b | That time is discounted; a late ledger bounds its batches | 111; 231 | | Ticks. 32 × 2 had 109; 237, and 54749450 directly afterwards 418 and 323 |
+
+## Against 54749450
+
+f7822c38 and 54749450 alternated, with 90 s of load each. The three sizes ran at the same time, on their own machines. Every message executed. f7822c38 set no limit, and had 2 retries in all.
+
+| | Target | f7822c38: p99, ms | 54749450 | f7822c38: p50 | 54749450 | Handovers | 54749450 |
+|---|---|---|---|---|---|---|---|
+| 64 × 1 | 400 | **269; 306; 248** | 987; 711; 928 | 115; 125; 116 | 135; 133; 140 | 13; 15; 15 | 43; 37; 26 |
+| 32 × 2 | 250 | **290; 315; 232** | 396; 304; 285 | 112; 118; 104 | 133; 124; 122 | 26; 31; 29 | 25; 19; 25 |
+| 16 × 2 | 1,000 | **691; 601; 575** | 966; 1,654; 887 | 251; 265; 254 | 262; 314; 275 | 16; 19; 26 | 29; 46; 31 |
+
+32 × 2 misses its target, and its gain is within the noise. In the first run of 54749450 there, the generator had 42% of stolen time and a lag of 195 ms. All other lags were at most 45 ms.
+
+**The first three audits on 16 × 2 were not clean,** two of f7822c38 and one of 54749450. They had 191,403, 329,545 and 202,190 reports of `observed_before_final` and `reported_before_final`, and nothing else.
+These machines have no time service, and had run for an hour. During the second of them I measured their clocks at 0 to 121 ms ahead of the generator's, with a tolerance of 100 ms.
+I set all machines' clocks after the third run, and the other three audits were clean, like all twelve of the other sizes. That is the cause which was only suspected [before](where-the-time-goes.md#small-machines).
+
+These are the worst runs of f7822c38:
+
+| | 64 × 1 | 32 × 2 | 16 × 2 |
+|---|---|---|---|
+| Typical message; slowest 1%, ms | 125; 306 | 118; 315 | 251; 691 |
+| Limit: the p99 of calm seconds, ms | About 200 | About 200 | About 500, because the CPU needs long ticks |
+| The slowest 1%, ms: `submit` and `reading`; `block_wait`; `relay`; `signing`; `prepare` and `apply` | 140; 86; 63; 46; 26 | 92; 88; 135; 32; 26 | 192; 121; 327; 140; 94 |
+| Machines not idle: half; 90%; the last, % | 53; 63; 70 | 51; 61; 77 | 69; 79; 80 |
+| Stolen, likewise | 3; 11; 29 | 8; 16; 45 | 5; 10; 29 |
+| The mean machine: user; kernel; disk; stolen, % | 25; 22; 0.6; 5 | 23; 21; 1.2; 8 | 35; 28; 1.4; 6 |
+| Why the last were last | Long ticks at two sources and `hub-b` | Long ticks at `core-20`, and `hub-a`'s leader | `hub-b`'s leader |
+
+## One slow machine
+
+64 × 1 at 30,000 messages/s, one run of 320 s per commit. Each fault lasted 20 to 25 s. A figure is the p99 in ms of all messages that were under way meanwhile; the target is 800. No run had a refusal, a retry or a violation.
+
+| Machine | Fault | 23da4238 | c537869c | d9de0b95 |
+|---|---|---|---|---|
+FAULTROWS
+
+The generator of the first run had about 50% of stolen time and a lag of 221 ms, so that column is too high. A hub's leader was not tried with a slow link, nor was 54749450, nor the other two sizes.
+
+## Twice the capacity
+
+16 × 2 was offered 70,000 messages/s with `--refuse-when-overloaded`. Nothing expired. Each row is one run, on one of five sets of machines. **Accepted messages are later than before these changes.**
+
+| Build | Set | Load, s | Executed per second | Accepted: p50; p99, s | Retries, thousands |
+|---|---|---|---|---|---|
+| ae6fc3b1, before the changes | 1 | 150 | 55,300 | 0.7; 5.9 | 10 |
+| The same | 5 | 100 | 47,600 | 0.8; 13.7 | 6 |
+| 23da4238: quick moves of leaders, and refusals per destination | 4 | 60 | 51,500 | 2.4; 46 | 146 |
+| 1661b6e1: with the standbys' races | 5 | 60 | 46,100 | 1.2; 32 | 54 |
+| 01ef8dbb, the last with the old limiter, without races | 4 | 100 | 39,700 | 0.9; 25 | 100 |
+| c537869c: the new limiter, without the bound on the probe of `cpu` | 1 | 150 | 38,000 | 2.3; 34 | 113 |
+| **6375609b:** that bound, the bound on batches, and fewer moves among full machines | 1 | 150 | 44,900 | 0.9; 22.7 | 43 |
+| 702a6d2a with `experiments/delayed-standby` | 1 | 100 | 47,600 | 1.1; 18.3 | 19 |
+| That without races | 2 | 100 | 43,400 | 0.9; 31 | 48 |
+| That without the bound on batches too | 3 | 100 | 50,700 | 0.6; 17.9 | 13 |
+| f7822c38 with `experiments/overloaded-hub`: a hub does not move to a machine that it would fill | 4 | 60 | 57,300 | 0.6; 51 | 82 |
+| f7822c38, with no move of a role that costs a quarter of a core | 5 | 60 | 56,700 | 1.1; 15.1 | 13 |
+
+The tail is a few links into a hub, and is worst for the messages of the first 15 to 20 s, before the first refusal. The loss appears by 23da4238, where the hubs moved 13 times; in the best run of ae6fc3b1 they never did.
+So I suspected the races, the limiter and then the moves. Removing any one did not restore the old figures, and a hub that had to stay was worst of all. **The cause is not established:** one build differs by a factor of two between runs.
+The other change of 23da4238 is untested: a refusal no longer slows a producer's other destinations, which admits more. I kept the changes, because the old bug was a p99 of up to 16 s below the capacity.
+
+### Messages without an outcome
+
+Earlier audits ended with up to 149,137 messages that had no outcome. The three runs of 150 s were followed until every message was settled, which took 97 to 118 s, and their audits were clean.
+In the run of 6375609b, 497,000 messages were in flight at the end of the load, 12,730 after 25 s, 913 after 40 s and 11 after 50 s. A message with two windows has a floor of about 50 s, to which an overload's delay is added.
+So a wait of 60 or 70 s can end before such messages are due. Two runs of 60 s above ended that way, with 39 and 12 messages after 65 s; those networks were deleted, like the earlier ones.
+LONGRUN
+## What stands in the way
+
+- **64 × 1** is within twice its limit. Ticks are now the largest part of the slowest 1%.
+- **32 × 2:** three of its machines had 16 to 46% of stolen time. A hub's leader is one event loop, and is late for the second or two until it has moved.
+- **Packets** fell by only 3%, and the kernel still takes a fifth of each machine. [The other options](packets.md) each save 1 to 8%, and cost latency or tolerance of stalls.
+- **Overload:** 15 to 20 s of twice the capacity are admitted before a queue shows, and a link is FIFO.
+- The 163-ledger network was not run, because 32 × 2 had missed its target.
