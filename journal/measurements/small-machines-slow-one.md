@@ -81,11 +81,18 @@ These are the worst runs of f7822c38:
 
 ## One slow machine
 
-64 × 1 at 30,000 messages/s, one run of 320 s per commit. Each fault lasted 20 to 25 s. A figure is the p99 in ms of all messages that were under way meanwhile; the target is 800. No run had a refusal, a retry or a violation.
+64 × 1 at 30,000 messages/s, one run of 320 s per commit. Each fault lasted 20 to 25 s. A figure is the p99 in ms of all messages that were under way meanwhile, so the first second of a fault hardly counts; the target is 800. No run had a refusal, a retry or a violation.
 
 | Machine | Fault | 23da4238 | c537869c | d9de0b95 |
 |---|---|---|---|---|
-FAULTROWS
+| `hub-b`'s leader | Disk at 1 MiB/s | 1,389 | 385 | 335 |
+| `hub-a`'s relayer | 100 ms of delay, 2% loss | 438 | 319 | 379 |
+| `hub-b`'s relayer | 2 Mbit/s | 1,080 | 408 | 483 |
+| `hub-a`'s relayer | Cut off; from 5 s after that has healed | 948; 572 | 356; 290 | 288; 266 |
+| Two ordinary leaders | 100 ms of delay, 2% loss | 434 | 267 | 263 |
+| Two others | 2 Mbit/s | 502 | 238 | 380 |
+| Two others | Cut off; healed | 657; 364 | 376; 342 | 631; 306 |
+| The whole run: p99; p99.9 | | 760; 1,760 | 315; 730 | 339; 1,340 |
 
 The generator of the first run had about 50% of stolen time and a lag of 221 ms, so that column is too high. A hub's leader was not tried with a slow link, nor was 54749450, nor the other two sizes.
 
@@ -121,7 +128,7 @@ LONGRUN
 ## What stands in the way
 
 - **64 × 1** is within twice its limit. Ticks are now the largest part of the slowest 1%.
-- **32 × 2:** three of its machines had 16 to 46% of stolen time. A hub's leader is one event loop, and is late for the second or two until it has moved.
+- **32 × 2:** a tenth of its machines had 14 to 46% of stolen time. A hub's leader is one event loop, and is late for the second or two until it has moved.
 - **Packets** fell by only 3%, and the kernel still takes a fifth of each machine. [The other options](packets.md) each save 1 to 8%, and cost latency or tolerance of stalls.
 - **Overload:** 15 to 20 s of twice the capacity are admitted before a queue shows, and a link is FIFO.
 - The 163-ledger network was not run, because 32 × 2 had missed its target.
