@@ -124,7 +124,16 @@ The other change of 23da4238 is untested: a refusal no longer slows a producer's
 Earlier audits ended with up to 149,137 messages that had no outcome. The three runs of 150 s were followed until every message was settled, which took 97 to 118 s, and their audits were clean.
 In the run of 6375609b, 497,000 messages were in flight at the end of the load, 12,730 after 25 s, 913 after 40 s and 11 after 50 s. A message with two windows has a floor of about 50 s, to which an overload's delay is added.
 So a wait of 60 or 70 s can end before such messages are due. Two runs of 60 s above ended that way, with 39 and 12 messages after 65 s; those networks were deleted, like the earlier ones.
-LONGRUN
+
+## 25 minutes with the real window
+
+6375609b ran once on another 32 × 2. All 45,011,074 messages were followed until they had executed, with 725 retries and a clean audit. The backlog was level at 4.97 million, and the largest process had 407 MiB.
+**The p50 was 120 ms and the p99 668 ms, against a target of 250.** The median second's p99 was 214 ms in the first five minutes, and 274 to 279 ms in each later five. The median machine had 6% of stolen time and the worst 31%.
+The generator had 18%, and a lag of 54 ms at p99.
+
+One episode is most of the tail. At 623 s `hub-a` left a host with stolen time for a machine that was 68% busy, filled it, and moved again 5 s later. Its links became 2 to 3 s late, 18 limits started,
+and the messages of the next 80 s had a p99 of up to 6 s. In the whole run, the slowest 1% had 832 ms of `detour`, 726 of `submit` and `reading`, and 382 of `relay`. So a stall of 5 s still costs a minute of detours.
+
 ## What stands in the way
 
 - **64 × 1** is within twice its limit. Ticks are now the largest part of the slowest 1%.

@@ -55,3 +55,4 @@ Second readings of designs, code, promises and changed tests.
 - [Which promises the known limits of security break](security-limits-and-promises.md)
 - [Records of clients' requests after the fixes of rules version 5](record-check-rules-5.md)
 - [Review of the tests that changed with the work on small machines](changed-tests-small-machines.md)
+- [Final check of the promises under overload](promise-check-small-machines.md)

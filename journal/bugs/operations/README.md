@@ -63,3 +63,4 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [A rolling restart counted a drained host as ready](rolling-restart-ignores-drain.md) | `TestDrainedHostStopsAndIsReplacedWithItsAgents` |
 | [A member that was declared lost never rejoined](declared-lost-member-never-rejoins.md) | `TestMembersThatWereDeclaredLostRejoin` |
 | [Open: the audit reports a correct resolution of a failed message as a violation](audit-rejects-resolution-as-failed.md) |  |
+| [Open: a transport test timed out once on overloaded cores](stalled-peer-test-times-out.md) | `TestStalledPeerBoundsTheQueueAndBlocksNoOtherPeer` |
