@@ -22,9 +22,41 @@ All runs had 32 EPYC vCPUs on a host with other tenants, an 8 MB history and a 1
 
 The two bad runs have about 145 ms in their calm seconds, and stalls of 0.5 to 1 s for 20 to 25 s. Nearly all of their `apply` is at the two hubs. They occur when the mean disk write takes over 1 ms, which 54749450 tolerates.
 
-**The cause is not established.** The likeliest is the [write of a block's commit](cost-of-rules-5.md#the-cause-of-the-longer-tail), whose wait counts as `apply`. In 54749450 a majority's writes hide a stall of one replica's log. Now the leader and each signer
-wait for their own, and 170 ms of lead cover no stall of 500 ms. The shorter ticks also write 4% more. The next step is to time each hub replica's log writes, and to look for what stalls one log alone:
-its state commit, its compaction, or the creation of a segment while others are deleted. The shorter runs below, with a 5 s window, did not show these stalls.
+The first guess was that the [write of a block's commit](cost-of-rules-5.md#the-cause-of-the-longer-tail) exposes a stall of one replica's log, which a majority hides in 54749450. The next section confirms the write, and refutes that explanation.
+The shorter ticks also write 4% more. The shorter runs below, with a 5 s window, did not show these stalls.
+
+## The wait for the write of a commit
+
+**On a slow disk, that wait causes the long `apply` at the hubs. The stalls are those of the whole disk, not of one replica's log.**
+I ran b4875da7 alternately with a variant whose `Apply` ignores `awaitsProofWrite`. The variant still makes the write. It is unsafe, and only a diagnostic (`experiments/peak-counts/commit-write-wait.patch`).
+Both logged each disk job over 100 ms, each commit stored over 50 ms too late, and the last stage of each block that a leader applied over 50 ms late.
+The command was `scripts/benchmark.sh 30000 60s 15s --no-wait-settled`. The first pair warmed the machine. Every audit was clean. The counts are for the 14 replicas of the hubs, after the first 5 s.
+
+| `Apply` waits | p50; p99; p99.9, ms | CPU, µs | Stolen; I/O wait, % | Mean disk write, ms | Log writes over 100 ms; longest, ms | Leaders' commits stored late; longest, ms | Late blocks: by that write; all | `apply` of the slowest 1%, ms |
+|---|---|---|---|---|---|---|---|---|
+| (Yes) | 97; 367; 501 | 626 | 1.2; 2.4 | 0.7 | 24; 151 | 1; 52 | 4; 4 | 9 |
+| (No) | 84; 162; 202 | 560 | 1.3; 3.1 | 1.1 | 76; 235 | 5; 354 | 0; 16 | 9 |
+| Yes | 89; **191**; 270 | 557 | 1.4; 10.9 | 4.7 | 409; 261 | 18; 135 | 149; 149 | **56** |
+| No | 85; **159**; 191 | 521 | 0.1; 10.4 | 3.8 | 237; 323 | 6; 288 | 0; 19 | **7** |
+| Yes | 79; 149; 198 | 551 | 0.9; 1.5 | 0.4 | 0 | 0 | 0; 0 | 11 |
+| No | 79; 145; 171 | 547 | 0.4; 1.4 | 0.4 | 17; 147 | 0 | 0; 0 | 7 |
+| Yes | 86; **216**; 380 | 541 | 0.5; 11.1 | 4.5 | 435; 371 | 18; 254 | 192; 199 | **128** |
+| No | 81; **152**; 184 | 522 | 0.1; 3.9 | 1.7 | 124; 281 | 7; 284 | 0; 15 | **8** |
+
+The tail of the first row is `submit`, with a generator that lagged by 246 ms.
+
+**What it shows.** With the wait, the write of the commit was the last stage of 341 of the hub leaders' 348 late blocks. No block was late chiefly because of a state commit's backlog.
+Without the wait, leaders still stored commits up to 288 ms late, but `apply` stayed at 7 to 8 ms. On a fast disk the two hardly differ.
+
+It refutes that a majority would hide these stalls. Of 1,222 slow log writes, 87% overlapped those of at least three of the six peers, 56% those of all six, and 3% none. Only 32% overlapped another slow disk job of the same replica.
+All but three spent over 80% of their time in the write itself, not in the event loop. The likely reason for the regression is that the 210 ms between an entry's replication and its finality must now hold two writes in series, where 54749450 has one [inferred].
+
+**What it does not show.** No run repeated the p99 of 449 or 499 ms, or a log write over 371 ms, so those two runs may have had a second cause. The disk was not controlled: the runs with the wait had more slow writes
+and more stolen time, so the difference in p99 overstates the wait's cost. 54749450 was not in this series. Why the disk stalls is unknown, and a disk per replica was not measured.
+
+**The safe fix that it suggests** keeps the wait and gives both writes more time: `getEntrySpan` shortens the entries while recent log writes are slow. At the hubs that gains up to 190 ms, against delays of up to 293 ms.
+It costs more writes and certificates on a disk that is already slow, and the first stall still shows. It was not built.
+A longer `minProofWriteLead` should gain little, because the write cannot start before the commit is known. A wait for a majority's writes would not help here, and proves nothing to the one disk that survives.
 
 ## The interval
 
