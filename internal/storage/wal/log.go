@@ -245,7 +245,7 @@ func (l *Log) writeRecord(summary logSummary, entries []storage.Entry, size int6
 	l.summary = summary
 	l.indexEntries(locations)
 	l.indexing.Unlock()
-	if active.length > active.capacity/4 {
+	if len(entries) > 0 && active.length > active.capacity/4 {
 		l.pool.prepareSegment(l.chooseSegmentSize())
 	}
 	if sync {

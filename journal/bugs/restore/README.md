@@ -86,4 +86,4 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [A rolled-back ledger served although a witness had been shown a lost block](hidden-evidence-of-a-rollback.md) | `TestLowForgedClaimHidesNoLostClaim` |
 | [The API's history cache outlived the replica's state](history-cache-outlives-the-state.md) | `TestHistoryCacheDoesNotOutliveItsGateway` |
 | [Nothing named a disk that a restore had set aside](set-aside-disk-is-not-named.md) | `TestRestoreAndLossesNameADiskThatWasSetAside` |
-| [Open: a power loss during a directory's first opening can leave a log that is reported as corrupt](power-loss-at-first-open-reports-corruption.md) | `TestPowerLossBeforeEveryWrite` |
+| [A power loss during a directory's first opening left a log that was reported as corrupt](power-loss-at-first-open-reports-corruption.md) | `TestPowerLossBeforeEveryWrite` |

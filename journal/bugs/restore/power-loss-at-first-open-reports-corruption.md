@@ -1,9 +1,14 @@
-# Open: a power loss during a directory's first opening can leave a log that is reported as corrupt
+# A power loss during a directory's first opening left a log that was reported as corrupt
 
-`TestPowerLossBeforeEveryWrite` failed once in CI's race stage: `00000001.generation/log: a segment is missing`. Without `-race`, on 32 busy cores, it failed in 2 of 388 runs. The log's code is unchanged since ae6fc3b1, where the rate was not measured.
+**Found by** CI's race stage: `TestPowerLossBeforeEveryWrite` failed with `00000001.generation/log: a segment is missing`. Without `-race`, on 32 busy cores, it failed in 2 of 388 runs.
 
-In the one failure that I inspected, the simulated power loss came before the first step, so the directory had no entry and no state yet. Its manifest led to generation 1, whose two segments were both empty.
-`switchGeneration` stores the manifest only after `wal.Create` has synced the first segment, so that image should not exist. The second segment is created in the background at the same time, which is probably why the test is not deterministic.
+**Cause.** The first diagnosis, that the manifest named the generation too early, was wrong. The manifest was still the initial one, so `findGeneration` judged the generation by its contents.
+`isBlank` takes an unreadable log with one short file for the remains of an interrupted `wal.Create`, and one with several files for a damaged log.
+Since a synced record fills its page, the first record takes 4 KiB. That is over a quarter of the test's segments of 8 KiB, so `Create` started to prepare a second file in the background.
+If that file was durable before the first record, the image had two empty files. The product's segments have at least 512 KiB, so a replica could not reach this.
 
-**The cause is not established.** It may be the product's order of writes, or the in-memory file system's copy. If it is the product's, the same code also runs for a snapshot and a reset.
-Nothing is fixed, and the test is unchanged. The next step is to print the operations before the failing copy. To reproduce it, run 32 processes of `go test -tags long ./internal/storage/datadir -run '^TestPowerLossBeforeEveryWrite$' -count 100` for a minute.
+**Options.** `isBlank` could ignore empty files. It would then also take a log of several zeroed segments for a new one, so I kept it strict.
+
+**Fix.** Only a record with entries prepares the next segment, so a new log has one file at any segment size. It costs nothing: a log that grows has entries.
+
+**Test.** `TestNewLogHasOneFileWhateverItsSegmentSize` fails without the fix in every run. `TestPowerLossBeforeEveryWrite` is unchanged.
