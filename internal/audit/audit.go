@@ -8,6 +8,7 @@ package audit
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -52,6 +53,8 @@ type Auditor struct {
 	// latestTime is that of the latest block of any ledger.
 	latestTime     ir.Time
 	heldViolations []heldViolation
+	// failureMismatches describes, per message, two different verdicts of which neither is an execution.
+	failureMismatches map[ir.MessageID]string
 	// undecided and unsettled count messages that a client reported saved.
 	undecided, unsettled uint64
 	report               Report
@@ -81,7 +84,7 @@ type ledgerLog struct {
 func New(config Config) *Auditor {
 	return &Auditor{
 		config: config, registry: config.Registry, logs: map[ir.LedgerID]*ledgerLog{}, streams: map[ir.Stream]*stream{},
-		journeys: map[attemptKey]*journey{}, pathIndices: map[pathKey]uint32{},
+		journeys: map[attemptKey]*journey{}, pathIndices: map[pathKey]uint32{}, failureMismatches: map[ir.MessageID]string{},
 		detailPool: sync.Pool{New: func() any { return new([pageSize]detail) }},
 	}
 }
@@ -354,7 +357,12 @@ func (a *Auditor) compareVerdict(m message, verdict ir.Verdict, party string) {
 	if m.verdict == 0 {
 		m.verdict = verdict
 	} else if m.verdict != verdict {
-		a.addViolation(RuleVerdictMismatch, m.id, "%s has the verdict %s, and an earlier record has %s", party, verdict, m.verdict)
+		description := fmt.Sprintf("%s has the verdict %s, and an earlier record has %s", party, verdict, m.verdict)
+		if verdict.IsExecuted() || m.verdict.IsExecuted() {
+			a.addViolation(RuleVerdictMismatch, m.id, "%s", description)
+		} else { // A resolution says only that the message did not execute, and its event may be recorded later.
+			a.failureMismatches[m.id] = description
+		}
 	}
 }
 

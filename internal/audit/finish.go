@@ -81,6 +81,9 @@ func (f *finisher) finishStream(key ir.Stream, s *stream) {
 }
 
 func (f *finisher) finishMessage(m message) {
+	if description, isMismatch := f.failureMismatches[m.id]; isMismatch && !m.has(flagResolved) {
+		f.addViolation(RuleVerdictMismatch, m.id, "%s", description)
+	}
 	if f.isEarlier(m) {
 		f.report.Earlier++
 		return

@@ -141,18 +141,33 @@ func TestKnownIssueAuditAcrossARestoreReportsSettledTwice(t *testing.T) {
 }
 
 // `resolve --as failed` settles with cancelled, and is valid for any decision without an execution.
-func TestKnownIssueAuditReportsAMismatchForAResolvedExpiry(t *testing.T) {
+func TestResolutionAsFailedAgreesOnlyWithAFailure(t *testing.T) {
 	const sequence = 130
-	s := newScenario(buildRegistry(t), sequence)
-	s.setVerdict(sequence, ir.VerdictExpired)
-	settled, decision := s.findEntry(event.Settled, alpha, sequence), s.findDecision(sequence)
-	decision.time = decision.Message.Deadline.Add(ir.Second)
-	settled.time, s.observations[sequence-1].ObservedAt = decision.time.Add(ir.Second), decision.time.Add(2*ir.Second)
-	s.repeatEntry(settled).Kind, s.repeatEntry(settled).Kind = event.OutcomeUnknown, event.Resolved
-	if report := s.runAudit(1); report.Violations > 0 {
-		t.Fatalf("with equal verdicts, expected no violation in: %s", report.FormatText())
+	for _, test := range []struct {
+		decided, settled       ir.Verdict
+		isResolved, isMismatch bool
+	}{
+		{ir.VerdictExpired, ir.VerdictExpired, true, false},
+		{ir.VerdictExpired, ir.VerdictCancelled, true, false},
+		{ir.VerdictExpired, ir.VerdictCancelled, false, true},
+		{ir.VerdictExpired, ir.VerdictExecuted, true, true},
+		{ir.VerdictExecuted, ir.VerdictCancelled, true, true},
+	} {
+		s := newScenario(buildRegistry(t), sequence)
+		s.setVerdict(sequence, test.decided)
+		settled, decision := s.findEntry(event.Settled, alpha, sequence), s.findDecision(sequence)
+		if test.decided == ir.VerdictExpired {
+			decision.time = decision.Message.Deadline.Add(ir.Second)
+			settled.time, s.observations[sequence-1].ObservedAt = decision.time.Add(ir.Second), decision.time.Add(2*ir.Second)
+		}
+		if test.isResolved {
+			s.repeatEntry(settled).Kind, s.repeatEntry(settled).Kind = event.OutcomeUnknown, event.Resolved
+		}
+		settled.Verdict, s.observations[sequence-1].Verdict = test.settled, test.settled
+		report := s.runAudit(1)
+		isReported := slices.ContainsFunc(report.Examples, func(violation audit.Violation) bool { return violation.Rule == audit.RuleVerdictMismatch })
+		if isReported != test.isMismatch || !test.isMismatch && report.Violations > 0 {
+			t.Errorf("%+v: %s", test, report.FormatText())
+		}
 	}
-	settled.Verdict, s.observations[sequence-1].Verdict = ir.VerdictCancelled, ir.VerdictCancelled
-	isReported := slices.ContainsFunc(s.runAudit(1).Examples, func(violation audit.Violation) bool { return violation.Rule == audit.RuleVerdictMismatch })
-	knownissue.Expect(t, isReported, "the audit reports verdict_mismatch for an expired message that was resolved as failed")
 }

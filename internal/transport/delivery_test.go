@@ -149,6 +149,11 @@ func TestStalledPeerBoundsTheQueueAndBlocksNoOtherPeer(t *testing.T) {
 	a.sendText("other", "first")
 	other.expectText("a", "first")
 	frame := bytes.Repeat([]byte{7}, frameSize)
+	a.runEvent(func() { // On a busy machine the stall can outlast unacknowledgedTimeout.
+		raw, err := a.peers["stalled"].connection.socket.tcp.SyscallConn()
+		requireSuccess(t, err)
+		requireSuccess(t, raw.Control(func(descriptor uintptr) { requireSuccess(t, setUserTimeout(descriptor, testTimeout)) }))
+	})
 	stalled.runEvent(func() {
 		for range frameCount {
 			a.runEvent(func() { a.environment.Send("stalled", frame) })

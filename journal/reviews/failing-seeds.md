@@ -7,7 +7,7 @@ although the keys are revoked. No check was relaxed for it. It was [fixed later]
 
 Of seeds 1 to 200 with [the wider bounds of monotonic clocks](../bugs/clocks/slow-oscillator-of-a-leader-makes-followers-early.md), 145 fails with `verdict_mismatch`. It passes on the schedule without them.
 A ledger decides a message as `expired` just after its forced retirement, and the operator resolves it as `cancelled`, as `resolve --as failed` does. `resolve` allows that, but the audit requires equal verdicts.
-So the report is false, and no clock is involved. It is open (`TestKnownIssueAuditReportsAMismatchForAResolvedExpiry`), and the simulator has no exemption for it.
+So the report is false, and no clock is involved. It was [fixed in the audit](../bugs/operations/audit-rejects-resolution-as-failed.md).
 
 ## Earlier failures
 

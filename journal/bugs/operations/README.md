@@ -62,5 +62,5 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [Three frames had changed under rules version 4](frames-differ-from-54749450.md) | `TestHeartbeatWithoutATickLevelIsThatOfRelease54749450` |
 | [A rolling restart counted a drained host as ready](rolling-restart-ignores-drain.md) | `TestDrainedHostStopsAndIsReplacedWithItsAgents` |
 | [A member that was declared lost never rejoined](declared-lost-member-never-rejoins.md) | `TestMembersThatWereDeclaredLostRejoin` |
-| [Open: the audit reports a correct resolution of a failed message as a violation](audit-rejects-resolution-as-failed.md) |  |
-| [Open: a transport test timed out once on overloaded cores](stalled-peer-test-times-out.md) | `TestStalledPeerBoundsTheQueueAndBlocksNoOtherPeer` |
+| [The audit reported a correct resolution of a failed message as a violation](audit-rejects-resolution-as-failed.md) | `TestResolutionAsFailedAgreesOnlyWithAFailure` |
+| [A transport test timed out on overloaded cores](stalled-peer-test-times-out.md) | `TestStalledPeerBoundsTheQueueAndBlocksNoOtherPeer` |

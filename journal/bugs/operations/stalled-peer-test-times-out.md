@@ -1,6 +1,8 @@
-# Open: a transport test timed out once on overloaded cores
+# A transport test timed out on overloaded cores
 
-`TestStalledPeerBoundsTheQueueAndBlocksNoOtherPeer` failed once under `-race`, beside 20 other test processes on 8 cores: `delivery_test.go:164: timeout while waiting for a value`. Six reruns passed in about 1.3 s each.
+`TestStalledPeerBoundsTheQueueAndBlocksNoOtherPeer` failed once under `-race`, beside 20 other test processes on 8 cores: `timeout while waiting for a value`. Six reruns passed in about 1.3 s each.
 
-The test stalls a peer while it fills the queue. If that takes longer than the product's `TCP_USER_TIMEOUT` of 5 s, the kernel closes the connection. An added stall of 8 s gives the same failure, and one of 3 s passes.
-So that is the probable cause. Neither the test nor the product is changed.
+**Cause.** The test stalls a peer while it fills the queue with 100 MiB. If that takes longer than the product's `TCP_USER_TIMEOUT` of 5 s, the kernel closes the connection, as it should, and the queued frames are lost.
+An added stall of 8 s gave the same failure, and one of 3 s passed. The failed run's own duration was not recorded.
+
+**Fix.** The test is about the queue's bound, so it gives that one socket the test's timeout of 30 s. Its workload and assertions are unchanged. It now passes with the added stall of 8 s.
