@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/fallowmere/hopgate/internal/gateway/gatewaytest"
-	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -54,7 +53,14 @@ func TestChannelThatIsPinnedToASlowPathNeedsNoEarlyQuota(t *testing.T) {
 	expectEqual(t, "the count of executed messages", executedCount, 60)
 }
 
-func TestKnownIssueChannelPartlyPinnedToASlowPathExpires(t *testing.T) {
-	executedCount := newSlowBypassFixture(t, 6000).sendPartlyPinnedChannel(bypass, 3, ir.Minute)
-	knownissue.Expect(t, executedCount < 60, fmt.Sprintf("%d of 60 messages execute: unpinned resends overtake their predecessors", executedCount))
+func TestChannelPartlyPinnedToASlowPathExecutesAtAFullQuota(t *testing.T) {
+	for _, finalityDelay := range []ir.Duration{6000, 12_000} {
+		for _, pinInterval := range []int{2, 3, 10} {
+			t.Run(fmt.Sprint("one message in ", pinInterval, " takes ", finalityDelay, " ms"), func(t *testing.T) {
+				f := newSlowBypassFixture(t, finalityDelay)
+				expectEqual(t, "the count of executed messages", f.sendPartlyPinnedChannel(bypass, pinInterval, ir.Minute), 60)
+				expectAtMost(t, "the retry count", f.countRetries(), 4*60)
+			})
+		}
+	}
 }

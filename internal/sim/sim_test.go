@@ -83,6 +83,7 @@ func TestRegressionSeeds(t *testing.T) {
 		212:   "a leader with a permit entered the restore's term before it dropped its unproven blocks",
 		542:   "a recovered path was not tried until dead paths had failed as often",
 		880:   "ordered messages in several route groups took one round trip of a slow path each",
+		1918:  "unpinned resends overtook predecessors that were pinned to a much slower path",
 		2168:  "a restore dropped the last block of copies that had run",
 		21783: "a relayer resubmitted a vanishing batch without backoff",
 	} {

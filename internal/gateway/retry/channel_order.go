@@ -38,25 +38,30 @@ func (s *Scheduler) skipStoredPredecessors(stream *Stream, predecessor uint64) u
 	return predecessor
 }
 
-// selectPathBehind returns the path for the resend of message. It is that of route, unless the resend would overtake an
-// attempt of predecessor on a usable path which is at most a round trip slower, and which message may take too.
+// selectPathBehind returns the path for the resend of message, and the predecessors to repeat over it first. It is that of
+// route, unless the resend would overtake an attempt of predecessor on a usable path which message may take too. That
+// path must be at most a round trip slower, or the channel must wait for it anyway because a predecessor may not take route.
 func (s *Scheduler) selectPathBehind(
 	stream *Stream, group *Group, message *backlog.Message, predecessor uint64, route routing.Route,
-) ir.Path {
+) (_ ir.Path, overtaken []*backlog.Message) {
 	if group.IsSettlement || !s.block.HasRulesV5() {
-		return route.Path
+		return route.Path, nil
 	}
 	f := s.findInFlights(stream, predecessor)
 	if f == nil || !s.mayOvertake(stream, f, predecessor, route) {
-		return route.Path
+		return route.Path, nil
 	}
 	earlier := routing.Route{Path: f.Attempt.Path, Floor: routing.GetFloor(s.block.Registry, f.Attempt.Path)}
-	if earlier.Floor <= route.Floor+s.GetRoundTrip(route.Path) &&
-		s.getCondition(stream, earlier.Path).isUsable() && s.canArriveInTime(stream, message, earlier) &&
-		routing.IsAllowed(s.block.Registry, group.NewRouteRequest(s.block, stream.id), earlier.Path) {
-		return earlier.Path
+	canFollow := s.getCondition(stream, earlier.Path).isUsable() && s.canArriveInTime(stream, message, earlier) &&
+		routing.IsAllowed(s.block.Registry, group.NewRouteRequest(s.block, stream.id), earlier.Path)
+	if canFollow && earlier.Floor <= route.Floor+s.GetRoundTrip(route.Path) {
+		return earlier.Path, nil
 	}
-	return route.Path
+	overtaken, isExcluded := s.listOvertakenPredecessors(stream, predecessor, route)
+	if canFollow && isExcluded && s.block.Time.Sub(stream.getSentTime(f, predecessor)) <= s.GetRoundTrip(route.Path) {
+		return earlier.Path, nil
+	}
+	return route.Path, overtaken
 }
 
 // mayOvertake reports whether an attempt over route in this block may arrive before that of sequence, which is in f.
@@ -69,24 +74,26 @@ func (s *Scheduler) mayOvertake(stream *Stream, f *flight, sequence uint64, rout
 }
 
 // listOvertakenPredecessors returns the messages up to predecessor on its channel that a resend over route may overtake,
-// last first. It returns none if one of them may not take route, or if they exceed maxPredecessorDepth.
-func (s *Scheduler) listOvertakenPredecessors(stream *Stream, predecessor uint64, route routing.Route) (overtaken []*backlog.Message) {
+// last first. It returns none if they exceed maxPredecessorDepth, or if one of them may not take route, which sets isExcluded.
+func (s *Scheduler) listOvertakenPredecessors(
+	stream *Stream, predecessor uint64, route routing.Route,
+) (overtaken []*backlog.Message, isExcluded bool) {
 	for range maxPredecessorDepth {
 		f := s.findInFlights(stream, predecessor)
 		isStored := f != nil && f.State == stateStored && overtaken != nil // The caller has skipped the nearest ones.
 		if f == nil || !isStored && !s.mayOvertake(stream, f, predecessor, route) {
-			return overtaken
+			return overtaken, false
 		}
 		group, message := stream.FindGroup(predecessor), stream.messages.LoadMessage(predecessor)
 		if !isStored {
 			if group.NeedsResolution || !routing.IsAllowed(s.block.Registry, group.NewRouteRequest(s.block, stream.id), route.Path) {
-				return nil
+				return nil, !group.NeedsResolution
 			}
 			overtaken = append(overtaken, message)
 		}
 		predecessor = message.DecodeHeader().Extension.Predecessor
 	}
-	return nil
+	return nil, false
 }
 
 // repeatPredecessors resends overtaken, a result of listOvertakenPredecessors, over path in the order of their channel. It

@@ -128,7 +128,7 @@ func (s *Scheduler) getNextCheck(f *flight) ir.Time {
 // applyPathCondition moves the messages of f, which is in transit, that need not wait for their own timeout.
 func (s *Scheduler) applyPathCondition(stream *Stream, group *Group, f *flight) {
 	path, route := f.Attempt.Path, group.Route
-	if path != route.Path && group.NoPath == nil && s.getCondition(stream, route.Path) == conditionWorking {
+	if path != route.Path && !f.FollowsPredecessor && group.NoPath == nil && s.getCondition(stream, route.Path) == conditionWorking {
 		// An attempt that arrives after the outcome of a new one would delay its successors on an ordered channel.
 		lead := routing.GetFloor(s.block.Registry, path) - route.Floor - s.GetRoundTrip(route.Path)
 		s.moveByTime(stream, group, f, s.block.Time.Add(1-lead), ir.Never, stateQueued)

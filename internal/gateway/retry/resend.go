@@ -186,14 +186,14 @@ func (s *Scheduler) resendInOrder(
 			return false
 		}
 	}
-	path := s.selectPathBehind(stream, group, message, predecessor, route)
-	var overtaken []*backlog.Message
-	if path == route.Path && !group.IsSettlement && s.block.HasRulesV5() {
-		overtaken = s.listOvertakenPredecessors(stream, predecessor, route)
-	}
-	return s.repeatPredecessors(stream, overtaken, path) &&
+	path, overtaken := s.selectPathBehind(stream, group, message, predecessor, route)
+	isResent := s.repeatPredecessors(stream, overtaken, path) &&
 		(path == route.Path && overtaken == nil || s.hasTokens(group.Owner, f, path)) &&
 		s.resendMessage(stream, group, f, message, path)
+	if isResent && path != route.Path {
+		group.findFlight(message.Sequence).FollowsPredecessor = true
+	}
+	return isResent
 }
 
 // findWaitingMessage returns the group, the flight and the route for the resend of sequence, if it needs one before

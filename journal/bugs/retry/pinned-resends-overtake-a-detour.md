@@ -23,9 +23,30 @@ Two more were not built. Delaying the pinned resend would block the other channe
 (`retry/channel_order.go`). Their attempts on the detour still arrive, so they do not depend on the degraded path.
 
 **Not fixed.** The search ends at 64 predecessors, and nothing is repeated then. A channel that is pinned to two paths in turn still has `TestKnownIssueAlternatingPinnedPathsExpireAtAFullQuota`.
-The reverse case remains too, and had no attempt: if the pinned path is over a round trip slower, the unpinned resends do not follow it, and the pinned ones cannot be repeated.
-Seed 1918 of 702a6d2a fails `needless_expiry` that way, with and without this fix. `TestKnownIssueChannelPartlyPinnedToASlowPathExpires` shows it.
 
 **Test.** `TestPartlyPinnedChannelRecoversFromALossAtAFullQuota`, with a timeout of 20 s. Without the fix, 16 of 60 messages execute if one in 2 or 3 is pinned. Seed 12 of that build passes.
 
 **Cost.** One more attempt of each overtaken predecessor, from the owner's budget of resends, also while the quota is not full.
+
+## A pinned path that is much slower
+
+**Found by** the simulator: seed 1918 of 702a6d2a failed `needless_expiry`. If the pinned path was over a round trip slower, the unpinned resends did not follow it, and the pinned ones could not be repeated.
+
+**Fix.** A resend also follows a path of any floor if a predecessor that it would overtake may not take the faster one, since the channel waits for that path anyway.
+The predecessor's attempt must be at most a round trip old, which bounds what following adds. Such a flight is exempt from the rule that moves attempts off a much slower path (`FollowsPredecessor`).
+
+Executed messages of 60, and resends, with the same workload, a timeout of 60 s and no loss:
+
+| Finality of the pinned hub | One pin in | Before | Following only | With `FollowsPredecessor` |
+|---|---|---|---|---|
+| 6 s | 2 | 31, 486 | 60, 104 | 60, 104 |
+| 6 s | 3 | 30, 472 | 60, 106 | 60, 106 |
+| 6 s | 10 | 60, 147 | 60, 48 | 60, 48 |
+| 12 s | 2 | 5, 399 | 13, 481 | 60, 143 |
+| 12 s | 3 | 14, 436 | 60, 575 | 60, 184 |
+| 12 s | 10 | 60, 229 | 49, 512 | 60, 156 |
+
+Without the mark, each check queued the followers again, up to five times in 4 s. `TestChannelPartlyPinnedToASlowPathExecutesAtAFullQuota` has these six cases, and seed 1918 passes.
+
+**Two pinned paths in turn** stay open. No message may follow or be repeated there, so only timing could keep the order. Each link delivers in batches, so a batch of one path can hold only as many messages as the quota stores.
+The source would have to interleave two links to within a block, without feedback. I did not build that.
