@@ -38,11 +38,12 @@ type replicaError struct {
 func (e *replicaError) Error() string { return e.cause.Error() }
 func (e *replicaError) Unwrap() error { return e.cause }
 
-// isRetryable reports whether another replica or a later try may succeed.
+// isRetryable reports whether another replica or a later try may succeed. The sender of a write decides about the repeat
+// of a refused message.
 func (e *replicaError) isRetryable() bool {
 	switch e.cause.Code {
 	case ir.CodeNotLeader, ir.CodeUnavailable, ir.CodeOverloaded, ir.CodeRateLimited:
-		return true
+		return !e.cause.IsUnstoredRefusal()
 	}
 	return false
 }

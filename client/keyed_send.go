@@ -65,11 +65,12 @@ func isStoredRefusal(refusal *ir.Error) bool {
 	if refusal != nil && (refusal.Code == ir.CodeRateLimited || refusal.Code == ir.CodeBacklogFull) {
 		return strings.HasPrefix(refusal.Detail, ir.StoredPrefix)
 	}
-	return refusal != nil && !strings.HasPrefix(refusal.Detail, ir.NotRunPrefix) &&
+	return refusal != nil && !refusal.IsUnstoredRefusal() && !strings.HasPrefix(refusal.Detail, ir.NotRunPrefix) &&
 		!slices.Contains([]ir.Code{ir.CodeRolledBack, ir.CodeTransactionExpired}, refusal.Code)
 }
 
-// hasRateLimit reports whether ledger has a rate limit. The key's own transaction would store that limit's refusal.
+// hasRateLimit reports whether ledger has a rate limit. Below rules version 5, the key's own transaction would store that
+// limit's refusal.
 func (c *Client) hasRateLimit(ledger ir.LedgerID) bool {
 	return c.Registry().GetLedger(ledger).RateLimit > 0
 }
@@ -90,7 +91,8 @@ func (c *Client) tryBatchedSend(
 	keyed.Key = origin.buildSendKey(write)
 	result, err = c.getSharedProducer(write.ledger, &keyed).awaitResult(ctx, &keyed)
 	if result.Err != nil {
-		if result.Err.Code == ir.CodeRateLimited && !isStoredRefusal(result.Err) && c.hasRateLimit(write.ledger) {
+		if result.Err.IsUnstoredRefusal() ||
+			result.Err.Code == ir.CodeRateLimited && !isStoredRefusal(result.Err) && c.hasRateLimit(write.ledger) {
 			return ir.OperationResult{}, true, err // It is no result of the key, which stays unused.
 		}
 		return result, isStoredRefusal(result.Err), err

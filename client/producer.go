@@ -105,6 +105,8 @@ type Producer struct {
 	busySince time.Time
 	// ledgerScope is from the last heartbeat. It is set from rules version 4 on.
 	ledgerScope scope
+	// hasRulesV5 is from the last heartbeat too.
+	hasRulesV5 bool
 	// sender identifies the producer to its ordered channels.
 	sender ordering.Producer
 	// unreported has the accepted operations whose callbacks are not due yet. It needs keepsChannelOrder.

@@ -56,6 +56,7 @@ func (p *Producer) recordHeartbeat(heartbeat *hopgatev1.SubmitStreamResponse) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.ledgerScope = scope{isSet: acceptsScopes(heartbeat), incarnation: incarnation}
+	p.hasRulesV5 = heartbeat.GetRulesVersion() >= 5
 }
 
 // fetchIncarnation returns the incarnation for a new key: the current one if the ledger answers, or else the last known.
@@ -91,12 +92,13 @@ func (p *Producer) selectScope() scope {
 	return scope{isSet: true, incarnation: p.window.incarnation, hasEarlierKey: true}
 }
 
-// dateTransaction sets the scope, ValidUntil and KeyCreatedAt of the producer's next transaction. It needs the mutex.
+// dateTransaction sets the scope, the flags, ValidUntil and KeyCreatedAt of the producer's next transaction. It needs the mutex.
 func (p *Producer) dateTransaction(transaction *ir.ClientTransaction, now time.Time) {
 	selected := p.selectScope()
 	transaction.IsScoped, transaction.Incarnation = selected.isSet, selected.incarnation
 	transaction.HasEarlierKey = selected.hasEarlierKey
 	transaction.ContinuesAfterRefusal = selected.isSet && p.options.ContinueAfterRefusal
+	transaction.KeepsKeysUnused = p.hasRulesV5 && (p.options.keyProducer != ir.ProducerID{} || transaction.HasSendKeys())
 	localTime, signedAt := ir.Time(now.UnixMilli()), p.client.clocks.getLedgerTime(p.ledger, now)
 	if !p.ledgerScope.isSet {
 		signedAt = min(signedAt, localTime)

@@ -133,8 +133,8 @@ func (w *window) recordRefusal(refused *transaction, tag uint64, refusal *ir.Err
 	if refused.tag != tag || refused.results != nil {
 		return
 	}
-	switch refusal.Code {
-	case ir.CodeOverloaded, ir.CodeRateLimited:
+	switch code := refusal.Code; {
+	case (code == ir.CodeOverloaded || code == ir.CodeRateLimited) && !refusal.IsUnstoredRefusal():
 		w.overload = &replicaError{cause: refusal, answered: true}
 		w.lastOverload, w.overloadSequence, w.overloadAt = refusal, refused.Sequence, time.Now()
 		w.rewindTo(refused)
@@ -142,10 +142,10 @@ func (w *window) recordRefusal(refused *transaction, tag uint64, refusal *ir.Err
 			w.scopedResumeAt = time.Now().Add(max(minResendDelay, refusal.RetryAfter.Std()))
 			return
 		}
-	case ir.CodeNotLeader:
+	case code == ir.CodeNotLeader:
 		w.rewindTo(refused)
 		return // The failover has its own backoff.
-	case ir.CodeSequenceGap:
+	case code == ir.CodeSequenceGap:
 		w.rewind(0)
 	default:
 		// Later transactions cannot be applied. Transmission stops until this one is the oldest.

@@ -69,8 +69,11 @@ type ClientTransaction struct {
 	HasEarlierKey bool
 	// ContinuesAfterRefusal needs IsScoped. A permanent refusal of an ordered send then fences no later one.
 	ContinuesAfterRefusal bool
-	Operations            []Operation
-	Signature             Signature
+	// KeepsKeysUnused needs IsScoped and rules version 5. A transient refusal is then the result of no idempotency key:
+	// neither of a SendKey nor, if no operation has one, of the key from which Producer is derived.
+	KeepsKeysUnused bool
+	Operations      []Operation
+	Signature       Signature
 
 	encodedOperations []byte // set by decoding
 }
@@ -85,13 +88,34 @@ func (t *ClientTransaction) getKind() transactionKind {
 	return transactionClient
 }
 
+// The bits of a scoped transaction's flags.
+const (
+	flagContinuesAfterRefusal = 1 << iota
+	flagKeepsKeysUnused
+)
+
+func (t *ClientTransaction) encodeFlags() (flags byte) {
+	if t.ContinuesAfterRefusal {
+		flags |= flagContinuesAfterRefusal
+	}
+	if t.KeepsKeysUnused {
+		flags |= flagKeepsKeysUnused
+	}
+	return flags
+}
+
+// HasSendKeys reports whether any operation has a SendKey.
+func (t *ClientTransaction) HasSendKeys() bool {
+	return slices.ContainsFunc(t.Operations, func(operation Operation) bool { return GetSendKey(operation) != nil })
+}
+
 // appendPrefix appends the signed fields. The signature does not cover the kind, so no two kinds share a prefix.
 func (t *ClientTransaction) appendPrefix(buffer []byte) []byte {
 	buffer = append(wire.AppendBytes(wire.AppendUint(buffer, t.Ledger), t.Sender), t.Producer[:]...)
 	buffer = wire.AppendUint(wire.AppendUint(wire.AppendUint(buffer, t.Sequence), t.Acknowledged), t.ValidUntil)
 	if t.IsScoped {
 		buffer = wire.AppendBool(wire.AppendUint(append(buffer, 0), t.Incarnation), t.HasEarlierKey)
-		buffer = wire.AppendBool(buffer, t.ContinuesAfterRefusal)
+		buffer = append(buffer, t.encodeFlags())
 	} else if t.KeyCreatedAt != 0 {
 		buffer = wire.AppendUint(buffer, t.KeyCreatedAt)
 	}
@@ -149,7 +173,9 @@ func readClientTransaction(reader *wire.Reader, kind transactionKind) *ClientTra
 	if t.IsScoped = kind == transactionScopedClient; t.IsScoped {
 		reader.Bounded(0)
 		t.Incarnation = Incarnation(reader.Bounded(uint64(MaxIncarnation)))
-		t.HasEarlierKey, t.ContinuesAfterRefusal = reader.Bool(), reader.Bool()
+		t.HasEarlierKey = reader.Bool()
+		flags := reader.Bounded(flagContinuesAfterRefusal | flagKeepsKeysUnused)
+		t.ContinuesAfterRefusal, t.KeepsKeysUnused = flags&flagContinuesAfterRefusal != 0, flags&flagKeepsKeysUnused != 0
 	}
 	start := reader.Offset()
 	t.Operations = make([]Operation, reader.Bounded(uint64(min(MaxOperations, reader.Remaining()))))

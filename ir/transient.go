@@ -12,6 +12,15 @@ const LinkSharePrefix = "link share: "
 // version 5 on, it also starts that of such a CodeBacklogFull.
 const StoredPrefix = "stored for its key: "
 
+// UnstoredPrefix starts the detail of a transient refusal that has left an idempotency key unused because of
+// ClientTransaction.KeepsKeysUnused.
+const UnstoredPrefix = "not stored for its key: "
+
+// IsUnstoredRefusal reports whether e, which may be nil, is a refusal with UnstoredPrefix.
+func (e *Error) IsUnstoredRefusal() bool {
+	return e != nil && strings.HasPrefix(e.Detail, UnstoredPrefix)
+}
+
 // IsLinkShareRefusal reports whether e, which may be nil, is a refusal with LinkSharePrefix.
 func (e *Error) IsLinkShareRefusal() bool {
 	return e != nil && e.Code == CodeRateLimited && strings.HasPrefix(e.Detail, LinkSharePrefix)

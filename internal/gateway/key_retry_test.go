@@ -7,7 +7,6 @@ import (
 
 	"github.com/fallowmere/hopgate/apps/inbox"
 	"github.com/fallowmere/hopgate/internal/gateway"
-	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -64,6 +63,7 @@ func TestPermanentRefusalOfAKeyStays(t *testing.T) {
 	})
 }
 
+// The SDKs of 54749450 do not set KeepsKeysUnused, and report the refusal as the result of its key.
 func TestPausedRefusalOfAKeyStays(t *testing.T) {
 	forKeyWriterPairs(t, func(f *fixture, signFirst, signRepeat keyWriter) {
 		f.setAlphaPaused(true)
@@ -107,17 +107,6 @@ func TestClientAtItsShareOfKeysCanRepeatAndCommit(t *testing.T) {
 	}
 }
 
-func TestKnownIssueKeyedBatchNeedsANewKeyAfterAPause(t *testing.T) {
-	f := newFixture(t)
-	first, second := addKey(newOrderedSend("orders"), "first"), addKey(newOrderedSend("orders"), "second")
-	f.setAlphaPaused(true)
-	expectCode(t, f.alpha.Execute(first, second)[0].Err, ir.CodePaused)
-	f.setAlphaPaused(false)
-	f.Run(5 * ir.Second)
-	results := f.alpha.Execute(first, second)
-	knownissue.Expect(t, results[0].Err != nil && results[1].Err != nil, "the repeat of the batch saves no message after the pause")
-}
-
 func TestStoredBacklogRefusalOfAKeyedSendIsMarkedAndStays(t *testing.T) {
 	f := newFixture(t)
 	send := *newSend(beta)
@@ -130,16 +119,4 @@ func TestStoredBacklogRefusalOfAKeyedSendIsMarkedAndStays(t *testing.T) {
 		expectCode(t, refusal, ir.CodeBacklogFull)
 		expectEqual(t, "the number of marks", strings.Count(refusal.Detail, ir.StoredPrefix), 1)
 	}
-}
-
-// The TypeScript SDK, the JSON API and calls use the key's own transaction.
-func TestKnownIssueOwnTransactionOfAKeyStaysRateLimited(t *testing.T) {
-	f, signOwn := newFixture(t), keyWriters["own transaction"]
-	f.reviseLedger(alpha, func(ledger *registry.Ledger) { ledger.RateLimit = 1 })
-	f.alpha.Post(repeatSend(10, newSend(beta))...)
-	expectCode(t, f.executeSigned(signOwn(f, *newSend(beta), "key")).Err, ir.CodeRateLimited)
-	f.reviseLedger(alpha, func(ledger *registry.Ledger) { ledger.RateLimit = 0 })
-	f.Run(5 * ir.Second)
-	refusal := f.executeSigned(signOwn(f, *newSend(beta), "key")).Err
-	knownissue.Expect(t, refusal != nil && refusal.Code == ir.CodeRateLimited, "the key gets rate_limited without a limit")
 }

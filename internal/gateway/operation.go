@@ -3,6 +3,7 @@ package gateway
 import (
 	"errors"
 
+	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/internal/gateway/apphost"
 	"github.com/fallowmere/hopgate/internal/gateway/prepare"
 	"github.com/fallowmere/hopgate/internal/gateway/producers"
@@ -12,9 +13,9 @@ import (
 
 // applyForClient runs the operations of a verified transaction, or returns the response of its first application.
 func (g *Gateway) applyForClient(transaction *ir.ClientTransaction, prepared *prepare.Transaction) ([]byte, *ir.Error) {
-	client, isResending := g.block.Registry.GetClient(transaction.Sender), transaction.Producer.IsResending()
+	client := g.block.Registry.GetClient(transaction.Sender)
 	run := func(index int) ir.OperationResult {
-		result := g.applyOperation(client, transaction.Operations[index], prepared.PayloadHashes[index], isResending)
+		result := g.applyOperation(client, transaction, index, prepared.PayloadHashes[index])
 		g.admission.ChargeRateLimits(transaction.Sender, result.Sent)
 		return result
 	}
@@ -24,15 +25,15 @@ func (g *Gateway) applyForClient(transaction *ir.ClientTransaction, prepared *pr
 	return g.producers.ApplyTransaction(transaction, prepared.OperationsHash, prepared.EstimatedWork, run)
 }
 
-// applyOperation dispatches one operation of client. isResending is ir.ProducerID.IsResending for its producer.
+// applyOperation dispatches the operation at index of transaction, which client has signed.
 func (g *Gateway) applyOperation(
-	client *registry.Client, operation ir.Operation, payloadHash ir.Hash, isResending bool,
+	client *registry.Client, transaction *ir.ClientTransaction, index int, payloadHash ir.Hash,
 ) (result ir.OperationResult) {
-	switch operation := operation.(type) {
+	switch operation := transaction.Operations[index].(type) {
 	case *ir.Send:
-		result = g.source.SendForClient(client, operation, payloadHash, isResending)
+		result = g.source.SendForClient(client, operation, payloadHash, transaction.Producer.IsResending())
 	case *ir.Call:
-		result = g.callApplication(client, operation)
+		result = g.callApplication(client, operation, transaction.KeepsKeysUnused && len(transaction.Operations) == 1)
 	case *ir.Cancel:
 		result.Err = g.source.CancelMessage(client, operation.ID)
 	case *ir.Retry:
@@ -53,7 +54,8 @@ func (g *Gateway) applyOperation(
 	return result
 }
 
-func (g *Gateway) callApplication(client *registry.Client, call *ir.Call) ir.OperationResult {
+// callApplication runs call. If keepsKeyUnused is set, an error that satisfies app.IsDeferral gets ir.UnstoredPrefix.
+func (g *Gateway) callApplication(client *registry.Client, call *ir.Call, keepsKeyUnused bool) ir.OperationResult {
 	application, err := g.host.GetApplication(call.Application)
 	if err != nil {
 		return ir.OperationResult{Err: err}
@@ -65,6 +67,9 @@ func (g *Gateway) callApplication(client *registry.Client, call *ir.Call) ir.Ope
 	output, sent, handlerErr := g.host.RunCall(application, client, call.Input)
 	if errors.Is(handlerErr, apphost.ErrHandlerWork) {
 		return ir.OperationResult{Err: producers.ErrTransactionWork}
+	}
+	if keepsKeyUnused && app.IsDeferral(handlerErr) {
+		return ir.OperationResult{Err: &ir.Error{Code: ir.CodeApplicationError, Detail: ir.UnstoredPrefix + handlerErr.Error()}}
 	}
 	if handlerErr != nil {
 		return ir.OperationResult{Err: &ir.Error{Code: ir.CodeApplicationError, Detail: handlerErr.Error()}}

@@ -171,6 +171,8 @@ func (d *Decoder) decodeInFormat(
 				batch.Registry.GetLedgerName(transaction.Ledger))
 		case transaction.IsScoped && !batch.Registry.GetLedger(d.Ledger).HasRulesV4():
 			err = ir.Errorf(ir.CodeMalformed, "a scoped transaction needs rules version 4, which is not active")
+		case transaction.KeepsKeysUnused && !batch.Registry.GetLedger(d.Ledger).HasRulesV5():
+			err = ir.Errorf(ir.CodeMalformed, "the flag keeps_keys_unused needs rules version 5, which is not active")
 		case client == nil || client.Revoked:
 			err = ir.Errorf(ir.CodeUnauthorized, "client %q is unknown or revoked", transaction.Sender)
 		case client.CheckRole(registry.ClientWriter) != nil:

@@ -1,6 +1,9 @@
 package producers
 
 import (
+	"slices"
+	"strings"
+
 	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/wire"
@@ -73,6 +76,9 @@ func (t *Table) DeduplicateKeys(outer *ir.ClientTransaction, hashes []ir.Hash, r
 		if result.Err != nil && result.Err.Code == ir.CodeRateLimited {
 			return result
 		}
+		if outer.KeepsKeysUnused && result.Err.IsTransientRefusal() {
+			return ir.OperationResult{Err: markUnstoredRefusal(result.Err)}
+		}
 		t.saveKeyRecord(&p, own.ValidUntil, hashes[index], result)
 		return t.markStoredRefusal(result)
 	}
@@ -86,6 +92,31 @@ func (t *Table) markStoredRefusal(result ir.OperationResult) ir.OperationResult 
 		result.Err = &marked
 	}
 	return result
+}
+
+func markUnstoredRefusal(refusal *ir.Error) *ir.Error {
+	marked := *refusal
+	marked.Detail = ir.UnstoredPrefix + marked.Detail
+	return &marked
+}
+
+// findUnstoredRefusal returns the refusal of the whole transaction of a key if results, which are those of its operations,
+// must leave that key unused: none is a success, and one is a transient refusal. Like any refusal of a whole transaction,
+// it answers only this transmission, so a sender with an unanswered one reports an unknown fate.
+func findUnstoredRefusal(transaction *ir.ClientTransaction, results []ir.OperationResult) *ir.Error {
+	if !transaction.KeepsKeysUnused || transaction.HasSendKeys() ||
+		slices.ContainsFunc(results, func(result ir.OperationResult) bool { return result.Err == nil }) {
+		return nil
+	}
+	for _, result := range results {
+		switch {
+		case result.Err.IsUnstoredRefusal():
+			return result.Err
+		case result.Err.IsTransientRefusal() && !strings.HasPrefix(result.Err.Detail, ir.NotRunPrefix):
+			return markUnstoredRefusal(result.Err)
+		}
+	}
+	return nil
 }
 
 func (t *Table) checkNewKey(p *producer, own *ir.ClientTransaction) *ir.Error {

@@ -117,6 +117,9 @@ func (t *Table) applyClientTransaction(
 	}
 	p.fences.removeAcknowledged(transaction.Acknowledged)
 	response := ir.Response{Results: t.applyOperations(transaction, run, &p.fences)}
+	if err := findUnstoredRefusal(transaction, response.Results); err != nil && !p.isKnown {
+		return nil, err
+	}
 	encoded := response.Encode()
 	if !p.isShared && !t.block.HasRulesV1() {
 		p.isShared = true

@@ -26,5 +26,27 @@ so the SDKs asked for the same key forever. Under rules version 5 a stored `back
 
 **Cost.** On a source with a `rate_limit`, a process that sends one keyed message takes a producer of its client's share besides the key.
 
-**Open.** A keyed ordered batch needs a new key after `paused` or `backlog_full` (`TestKnownIssueKeyedBatchNeedsANewKeyAfterAPause`).
-A key's own transaction still stores `rate_limited` (`TestKnownIssueOwnTransactionOfAKeyStaysRateLimited`): that of a call, of TypeScript's options, of the JSON API, of an earlier SDK, and of a client whose registry lacks a new limit.
+## One rule for every transient refusal
+
+That left `paused` and `backlog_full` under every key, and `rate_limited` under a key's own transaction: that of a call, of TypeScript's options and of the JSON API.
+
+The wrong answers above have one cause: a sender took a refusal for the key's result, and the ledger later gave the key another. Both SDKs already have a kind of refusal that is no result.
+A refusal of a whole transaction answers one transmission. They report it as an unknown fate while another transmission has no answer, and as `ErrEarlierWriteUnknown` if the key may have been used before.
+
+**Options**, none of them measured.
+- A repeat names the stored refusal that it replaces. That takes a second round trip and a counter in the recoveries of both SDKs.
+- The refusal is stored under a random ID of the attempt. A loop that repeats against a paused ledger then uses up its client's share of producers for a day.
+- The ledger refuses every first transaction of a producer as a whole. It cannot tell that of a generated key from any other, so unkeyed sends would change too, as would the programs of 54749450.
+- Chosen: the sender asks for it with the flag `keeps_keys_unused`, under rules version 5.
+
+**Fix.** With the flag, a transient refusal is stored under no key. That of a `KeyedSend` stays in the response of its transaction, which a delayed duplicate gets. A key's own transaction without an effect is refused as a whole.
+Its duplicate can still be applied, once, but its sender then had an unanswered transmission, and was not told "no effect". A call's error is transient if it would defer a message.
+Both SDKs set the flag once the ledger has reported version 5. A program of 54749450 gets the answers that it always got.
+
+**Tests.** `internal/gateway/unused_key_test.go`, `TestKeyedWritesSucceedAfterAPause`, `TestTransientRefusalLeavesAKeyUnused`. The two expected-failure tests became `TestKeyedBatchContinuesAfterAPause` and
+`TestTransientRefusalLeavesItsKeyUnused`, whose transactions have the flag.
+
+**Cost.** With the new SDKs, `paused` and `backlog_full` are no longer a key's first result. A program that takes a new key after one, and later repeats the old key too, saves two messages.
+The error of a key that the caller gave says `fate unknown`, for which 54749450 already documents a repeat of the same key. The recovery of a keyed ordered message of unknown fate lasts as long as the refusal, up to an hour.
+
+**Limits.** A TypeScript batch under one key has used that key once any of its messages is saved. `rolled_back` of an unreconciled channel is stored, because both recoveries take that refusal of a whole transaction as final.

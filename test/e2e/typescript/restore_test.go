@@ -19,6 +19,8 @@ func TestClientAcrossTheActivationOfFences(t *testing.T) { runWithRules(t, "fenc
 
 func TestClientResendsARefusedResubmission(t *testing.T) { runOnTwoLedgers(t, "resend.js") }
 
+func TestTransientRefusalLeavesAKeyUnused(t *testing.T) { runOnTwoLedgers(t, "unused-keys.js") }
+
 func TestClientAcrossOperatorCommands(t *testing.T) { runOnTwoLedgers(t, "operations.js") }
 
 func TestWorkerAndSubscriptionDoNotHang(t *testing.T) { runOnTwoLedgers(t, "leases.js") }

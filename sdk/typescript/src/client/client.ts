@@ -386,10 +386,11 @@ export class Client {
     const getSigningTime = ({ sequence }: Producer) => this.#clocks.getSigningTime(ledger.id, sequence, this.#scopes.acceptsScopes(getRecord()));
     const generated = firstProducer.key?.generated;
     const destinations = [...new Set(messages.map(({ destination }) => destination))];
-    let signedAtMs = 0;
+    let [signedAtMs, signedRulesVersion] = [0, 0];
     const createSubmission = (producer: Producer, encoded: Uint8Array[]) => {
       const timeMs = (signedAtMs = getSigningTime(producer));
-      const scope = this.#scopes.selectScope(getRecord(), producer);
+      signedRulesVersion = this.#scopes.getRulesVersion(getRecord());
+      const scope = this.#scopes.selectScope(getRecord(), producer, hasMessageKeys);
       const transaction = signTransaction(this.#registry.network, this.credentials, ledger.id, producer, encoded, timeMs, scope);
       const fetchResponse = async () =>
         (await (await this.#awaitReplicas(ledger)).submit(transaction, ledger.finality_delay_ms, isInboxCall, destinations)) as Responses["Submit"];
@@ -432,9 +433,9 @@ export class Client {
         if (nowMs < signedAtMs || (!isFreeText && nowMs > signedAtMs + VALIDITY_MS)) return submitAs(firstProducer);
       }
       if (error.code === "malformed") {
-        // The registry has rules version 4, and the ledger, whose poll failed, may not.
+        // The registry can have a later rules version than the ledger, whose poll failed.
         await this.#pollReplicas(ledger);
-        if (!this.#scopes.acceptsScopes(getRecord())) return submitAs(firstProducer);
+        if (this.#scopes.getRulesVersion(getRecord()) < signedRulesVersion) return submitAs(firstProducer);
       }
       // A restored ledger refuses every earlier producer. A write that a lost block may have applied has the code `unknown_fate` instead.
       if (error.code !== "rolled_back") throw error;

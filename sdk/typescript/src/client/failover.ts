@@ -26,9 +26,14 @@ export class UnknownFateError extends HopgateError {
   }
 }
 
-/** Reports whether another replica or a later try may succeed. */
+/** Reports whether `refusal` is transient, and has left the idempotency key of its write unused. */
+export function isUnstoredRefusal({ detail }: HopgateError): boolean {
+  return detail.startsWith("not stored for its key: ");
+}
+
+/** Reports whether another replica or a later try may succeed. The sender of a write decides about the repeat of a refused message. */
 export function isRetryable(error: unknown): error is HopgateError {
-  return error instanceof HopgateError && RETRYABLE_CODES.includes(error.code);
+  return error instanceof HopgateError && RETRYABLE_CODES.includes(error.code) && !isUnstoredRefusal(error);
 }
 
 function sleepAfterRefusal(refusal: HopgateError): Promise<void> {

@@ -1,6 +1,6 @@
 // The error of a write with an idempotency key speaks for that key, and not only for one try. It follows client/idempotency.go.
 import { HopgateError } from "../verifier/errors.js";
-import { UnknownFateError } from "./failover.js";
+import { isUnstoredRefusal, UnknownFateError } from "./failover.js";
 import { ChannelGapError } from "./ordering.js";
 
 /** The bound of each set of keys. */
@@ -17,9 +17,10 @@ export class EarlierWriteUnknownError extends HopgateError {
 }
 
 /** Reports whether `refusal`, the result of a message with its own key, is certain to be the stored result of that key. */
-function isStoredRefusal({ code, detail }: HopgateError): boolean {
+function isStoredRefusal(refusal: HopgateError): boolean {
+  const { code, detail } = refusal;
   if (code === "rate_limited" || code === "backlog_full") return detail.startsWith("stored for its key: ");
-  return !detail.startsWith("not run: ") && !UNSTORED_CODES.includes(code);
+  return !isUnstoredRefusal(refusal) && !detail.startsWith("not run: ") && !UNSTORED_CODES.includes(code);
 }
 
 function addRecentKey(keys: Set<string>, key: string): void {

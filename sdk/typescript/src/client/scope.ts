@@ -4,6 +4,7 @@ import type { Responses } from "./responses.js";
 import type { Producer, Scope } from "./transaction.js";
 
 const SCOPE_RULES_VERSION = 4;
+const UNUSED_KEYS_RULES_VERSION = 5;
 /** How long a report gives the incarnation of new keys. A restore takes longer. */
 export const MAX_REPORT_AGE_MS = 1000;
 
@@ -19,8 +20,12 @@ export class LedgerScopes {
   }
 
   /** The registry's record can be ahead of the ledger, so it counts only until the ledger has answered. */
+  getRulesVersion(ledger: Ledger): number {
+    return this.#reports.get(ledger.id)?.rulesVersion ?? ledger.rules_version;
+  }
+
   acceptsScopes(ledger: Ledger): boolean {
-    return (this.#reports.get(ledger.id)?.rulesVersion ?? ledger.rules_version) >= SCOPE_RULES_VERSION;
+    return this.getRulesVersion(ledger) >= SCOPE_RULES_VERSION;
   }
 
   getIncarnation(ledger: Ledger): number {
@@ -35,14 +40,15 @@ export class LedgerScopes {
   }
 
   /** Returns the scope of the next transaction of `producer`, or undefined for none. */
-  selectScope(ledger: Ledger, producer: Producer): Scope | undefined {
+  selectScope(ledger: Ledger, producer: Producer, hasMessageKeys = false): Scope | undefined {
     // A producer keeps the incarnation in which it started, so that a restored ledger refuses it.
     producer.incarnation ??= this.getIncarnation(ledger);
     if (!this.acceptsScopes(ledger)) return undefined;
     const { key } = producer;
-    if (!key || key.generated) return { incarnation: key?.generated?.incarnation ?? producer.incarnation, hasEarlierKey: false };
+    const keepsKeysUnused = (key !== undefined || hasMessageKeys) && this.getRulesVersion(ledger) >= UNUSED_KEYS_RULES_VERSION;
+    if (!key || key.generated) return { incarnation: key?.generated?.incarnation ?? producer.incarnation, hasEarlierKey: false, keepsKeysUnused };
     const origin = this.findKeyIncarnation(ledger, producer) ?? -1;
-    return { incarnation: Math.max(origin, producer.incarnation), hasEarlierKey: origin < producer.incarnation };
+    return { incarnation: Math.max(origin, producer.incarnation), hasEarlierKey: origin < producer.incarnation, keepsKeysUnused };
   }
 
   /** Returns the incarnation in which the key of `producer` was created, if that is known. */

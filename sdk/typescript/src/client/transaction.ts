@@ -17,6 +17,7 @@ export const VALIDITY_MS = 3_600_000;
 const UNKNOWN_KEY_TIME_MS = 1;
 const MAX_KEY_CLOCK_SKEW_MS = 60_000;
 const PRODUCER_ID_SIZE = 16;
+const FLAG_KEEPS_KEYS_UNUSED = 2;
 const OPERATION_KINDS = ["send", "call"];
 
 /** Restricts the paths of one message. */
@@ -62,6 +63,8 @@ export interface Scope {
   incarnation: number;
   /** Whether an earlier incarnation may have applied the idempotency key. */
   hasEarlierKey: boolean;
+  /** Whether a transient refusal is the result of none of the transaction's idempotency keys. It needs rules version 5. */
+  keepsKeysUnused: boolean;
 }
 
 function hashParts(...parts: (Uint8Array | string)[]): Buffer {
@@ -208,7 +211,7 @@ export function signTransaction(
     writer
       .writeByte(0)
       .writeUint(scope.incarnation)
-      .writeRaw(Uint8Array.of(Number(scope.hasEarlierKey), 0));
+      .writeRaw(Uint8Array.of(Number(scope.hasEarlierKey), scope.keepsKeysUnused ? FLAG_KEEPS_KEYS_UNUSED : 0));
   else writer.writeUint(producer.key?.createdAtMs ?? signedAtMs);
   const prefix = writer.finish();
   const digest = hashParts(Uint8Array.of(0x0a), network, hashParts(body), prefix);
