@@ -40,6 +40,7 @@ import {
 } from "./responses.js";
 import { extendRegistry, fetchRegistry } from "./revision-pages.js";
 import { LedgerScopes, MAX_REPORT_AGE_MS } from "./scope.js";
+import { submitInParts } from "./split-batch.js";
 import {
   createProducer,
   encodeCall,
@@ -310,26 +311,11 @@ export class Client {
     return this.#scopes.createKeyTime(ledger, this.#clocks.estimateTime(ledger.id));
   }
 
-  /** Throws if `ledger` could refuse an ordered message of a transaction, and save the next one of its channel. */
-  async #requireFences(ledger: Ledger): Promise<void> {
-    await this.#pollRevisions(ledger);
-    // Rules version 4 has both scopes and fences for every refusal. Version 3 fences only transient ones.
-    if (!this.#scopes.acceptsScopes(ledger)) await this.refreshRegistry(ledger.name);
-    checkRule(
-      this.#scopes.acceptsScopes(this.#registry.resolveLedger(ledger.name)),
-      "invalid_argument",
-      `below rules version 4, ledger ${ledger.name} accepts one message per ordered channel in a batch; run \`hopgate registry activate-rules\``,
-    );
-  }
-
-  async #requireMessageKeys(ledger: Ledger): Promise<void> {
+  /** Rules version 4 has scopes, keys of messages, and fences for every refusal. Version 3 fences only transient ones. */
+  async #fetchHasRulesV4(ledger: Ledger): Promise<boolean> {
     await this.#pollRevisions(ledger);
     if (!this.#scopes.acceptsScopes(ledger)) await this.refreshRegistry(ledger.name);
-    checkRule(
-      this.#scopes.acceptsScopes(ledger),
-      "invalid_argument",
-      `below rules version 4, ledger ${ledger.name} accepts idempotencyKey only in the options; run \`hopgate registry activate-rules\``,
-    );
+    return this.#scopes.acceptsScopes(this.#registry.resolveLedger(ledger.name));
   }
 
   #encodeMessage(registry: Registry, source: string, message: Message): Uint8Array {
@@ -368,14 +354,25 @@ export class Client {
       channels: listOrderedChannels(messages),
       operationChannels: messages.map((message) => [...listOrderedChannels([message])][0]),
     }));
-    if (operationChannels.filter((channel) => channel !== undefined).length > channels.size) await this.#requireFences(ledger);
     const hasMessageKeys = messages.some((message) => message.idempotencyKey !== undefined);
     checkRule(
       !hasMessageKeys || idempotencyKey === undefined,
       "invalid_argument",
       "set idempotencyKey in the options or in the messages, not in both",
     );
-    if (hasMessageKeys) await this.#requireMessageKeys(ledger);
+    const needsFences = operationChannels.filter((channel) => channel !== undefined).length > channels.size;
+    if ((hasMessageKeys || needsFences) && !(await this.#fetchHasRulesV4(ledger))) {
+      const requirement = hasMessageKeys ? "idempotencyKey only in the options" : "one message per ordered channel in a batch with an idempotencyKey";
+      checkRule(
+        !hasMessageKeys && idempotencyKey === undefined,
+        "invalid_argument",
+        `below rules version 4, ledger ${ledger.name} accepts ${requirement}; run \`hopgate registry activate-rules\``,
+      );
+      return submitInParts(operationChannels, (indexes) => {
+        const selectPart = <T>(values: readonly T[]) => indexes.map((index) => values[index] as T);
+        return this.#submitWrite(ledgerName, () => selectPart(operations), {}, selectPart(messages), isInboxCall);
+      });
+    }
     const idle = this.#idleProducers.get(ledger.id) ?? [];
     this.#idleProducers.set(ledger.id, idle);
     const reused = idempotencyKey === undefined ? idle.pop() : undefined;
@@ -462,7 +459,7 @@ export class Client {
     return getOnlyResult(await this.sendBatch(source, [message], options));
   }
 
-  /** Saves up to 4,096 messages or 2 MiB in order, in one transaction. It returns each message's ID or refusal. */
+  /** Saves up to 4,096 messages or 2 MiB in order. It returns each message's ID or refusal. */
   async sendBatch(source: string, messages: readonly Message[], options: WriteOptions = {}): Promise<(string | HopgateError)[]> {
     if (messages.length === 0) return [];
     const copies = copyInput(messages); // A refresh of the registry delays the encoding.

@@ -3,14 +3,18 @@ import { HopgateError } from "../verifier/errors.js";
 
 const TRANSIENT_CODES = ["rate_limited", "backlog_full", "paused", "overloaded", "unavailable", "transaction_expired"];
 
+/** Reports whether a refused send can succeed later unchanged. */
+export function isTransientRefusal({ code, detail }: HopgateError): boolean {
+  return TRANSIENT_CODES.includes(code) || (code === "too_large" && detail.startsWith("not run: "));
+}
+
 /**
  * Selects what a recovery does with a message after the ledger's final answer. `isUnsaved` is set if that proves that no transmission was saved.
  * A message with an idempotency key is never sent again: the ledger would return the stored refusal, or save the message of a pruned key twice.
  */
 export function selectAction(refusal: HopgateError | undefined, isUnsaved: boolean, hasKey: boolean): "none" | "resend" | "add_gap" {
   if (!refusal) return "none";
-  const isTransient = TRANSIENT_CODES.includes(refusal.code) || (refusal.code === "too_large" && refusal.detail.startsWith("not run: "));
-  return isTransient && isUnsaved && !hasKey ? "resend" : "add_gap";
+  return isTransientRefusal(refusal) && isUnsaved && !hasKey ? "resend" : "add_gap";
 }
 
 /** A write had no effect, because its ordered channel may lack an earlier message. */
