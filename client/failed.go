@@ -50,8 +50,8 @@ type failureScan struct {
 // ListFailed returns the matching failed messages in the order of their IDs, which is that of their sends.
 // filter needs a Source and a Destination. It reads the destination's whole history and the source's event log;
 // isComplete is false if a pruned part of those may have had further matches. A failure whose send is pruned too has no
-// Sender or Channel, and matches any. No log records the caller of a message that an application sent, so that matches
-// any Sender too, unless includesPayloads is set: a client cannot send it again.
+// Sender or Channel, and matches any. A message that an application sent matches its Caller, or any Sender if the source
+// no longer lists it. With includesPayloads it matches none: a client cannot send it again.
 func (c *Client) ListFailed(
 	ctx context.Context, filter MessageFilter, includesPayloads bool,
 ) (failures []FailedMessage, isComplete bool, err error) {
@@ -84,6 +84,9 @@ func (c *Client) ListFailed(
 	if err := scan.addSettledFailures(ctx); err != nil {
 		return nil, false, err
 	}
+	if err := scan.matchCallers(ctx); err != nil {
+		return nil, false, err
+	}
 	slices.SortFunc(scan.failures, func(a, b FailedMessage) int {
 		return cmp.Or(a.id.Compare(b.id.Stream), cmp.Compare(a.id.Sequence, b.id.Sequence))
 	})
@@ -96,14 +99,43 @@ func (s *failureScan) checkEmptyAtSource(ctx context.Context) (bool, error) {
 	if !s.client.Registry().GetLedgerByName(f.Source).HasRulesV4() || s.hasRestoredEnd() {
 		return false, nil
 	}
-	gaps, err := s.client.ListMessages(ctx, MessageQuery{
-		Source: f.Source, Destination: f.Destination, Application: f.Application, Sender: f.Sender, Channel: f.Channel,
-		MinSequence: f.MinSequence, Verdicts: []string{"failed", "pending"},
-	}, func(ListedMessage) error { return errHasCandidate })
+	gaps, err := s.client.ListMessages(ctx, s.buildCandidateQuery(f.Sender), func(ListedMessage) error { return errHasCandidate })
 	if errors.Is(err, errHasCandidate) {
 		return false, nil
 	}
 	return err == nil && len(gaps) == 0, err
+}
+
+// matchCallers removes the failures without a Sender that the source lists for another client, and completes the others.
+func (s *failureScan) matchCallers(ctx context.Context) error {
+	f, unmatched := &s.filter, map[string]*Status{}
+	for _, failure := range s.failures {
+		if failure.Sender == "" {
+			unmatched[failure.ID] = failure.Status
+		}
+	}
+	if f.Sender == "" || len(unmatched) == 0 || !s.client.Registry().GetLedgerByName(f.Source).HasRulesV4() {
+		return nil
+	}
+	isOfOtherClient := map[string]bool{}
+	_, err := s.client.ListMessages(ctx, s.buildCandidateQuery(""), func(listed ListedMessage) error {
+		if status := unmatched[listed.ID]; status != nil {
+			status.Sender, status.Caller = listed.Sender, listed.Caller
+			isOfOtherClient[listed.ID] = cmp.Or(listed.Sender, listed.Caller) != f.Sender
+		}
+		return nil
+	})
+	s.failures = slices.DeleteFunc(s.failures, func(failure FailedMessage) bool { return isOfOtherClient[failure.ID] })
+	return err
+}
+
+// buildCandidateQuery selects the messages of sender, or of all clients if that is empty, that have failed or may fail.
+func (s *failureScan) buildCandidateQuery(sender string) MessageQuery {
+	f := &s.filter
+	return MessageQuery{
+		Source: f.Source, Destination: f.Destination, Application: f.Application, Sender: sender, Channel: f.Channel,
+		MinSequence: f.MinSequence, Verdicts: []string{"failed", "pending"},
+	}
 }
 
 // readLog visits the records that a log has now. A busy ledger can prune the oldest ones meanwhile.

@@ -145,7 +145,7 @@ type Status struct {
 	Cancelling bool      `json:"cancelling,omitempty"`
 
 	Sender string `json:"sender,omitempty"`
-	// Caller is the client whose call made the application send the message. Only the source has it, until it settles.
+	// Caller is the client whose call made the application send the message. A status has it until the message settles.
 	Caller   string    `json:"caller,omitempty"`
 	Channel  string    `json:"channel,omitempty"`
 	Ordered  bool      `json:"ordered,omitempty"`

@@ -49,9 +49,9 @@ func DescribeUnlistedRefusals(overview *client.Overview, refusals []client.Refus
 
 // DescribeUnknownSenders returns a warning if failures may have messages of another client than that of filter, or "".
 func DescribeUnknownSenders(filter client.MessageFilter, failures []client.FailedMessage) string {
-	if filter.Sender != "" && slices.ContainsFunc(failures, func(f client.FailedMessage) bool { return f.Sender == "" }) {
+	if filter.Sender != "" && slices.ContainsFunc(failures, func(f client.FailedMessage) bool { return f.Sender == "" && f.Caller == "" }) {
 		return fmt.Sprintf("the list includes messages whose client is not recorded, which may not be those of %s: "+
-			"an application sent them, or their sends are pruned", filter.Sender)
+			"the source has pruned them, or settled them below rules version 4", filter.Sender)
 	}
 	return ""
 }

@@ -11,7 +11,6 @@ import (
 	"testing"
 
 	"github.com/fallowmere/hopgate/internal/api"
-	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/testnet"
 )
 
@@ -88,7 +87,7 @@ func TestSenderFilterHasTheMessagesOfCalls(t *testing.T) {
 		`{"method":"borrow","ledger":"b","collateral":300,"amount":200,"timeout_ms":2000}`)
 	const failedList = "messages --failed --ledger a --to b --sender alice"
 	f.waitForOutput(failedList, "a/b/lending/2")
-	f.expectOutput(failedList, 0, "whose client is not recorded")
+	f.expectOutput(failedList+" --json", 0, `"caller":"alice"`)
 	f.waitForExplorer("/api/all?verdict=failed&sender=alice", `"id":"a/b/lending/2"`)
 	f.expectOutput("messages --all --verdict failed --sender alice --json", 0, `"caller":"alice"`)
 	if output := f.runCommand("messages --all --sender bob --json"); output != "" {
@@ -130,7 +129,7 @@ func TestFilterWithAnUnknownNameIsRefused(t *testing.T) {
 	}
 }
 
-func TestKnownIssueFailedListOfASenderHasOtherCallers(t *testing.T) {
+func TestFailedListOfASenderHasNoOtherCallers(t *testing.T) {
 	f := startFixture(t, triangleTopology+"\nclients: [{name: alice}, {name: bob}]")
 	f.runCommand("chaos halt a b")
 	f.runCommand("chaos halt a c")
@@ -140,5 +139,7 @@ func TestKnownIssueFailedListOfASenderHasOtherCallers(t *testing.T) {
 	const failedList, id = "messages --failed --ledger a --to b --sender ", "a/b/lending/1"
 	f.waitForOutput(failedList+"alice", id)
 	f.runCommand("send --client bob --from a --to b --payload x") // The list of a client without a candidate is empty.
-	knownissue.Expect(t, strings.Contains(f.runCommand(failedList+"bob"), id), "the failed messages of bob include that of alice's call")
+	if output := f.runCommand(failedList + "bob"); strings.Contains(output, id) {
+		t.Errorf("the failed messages of bob are %q, expected none of alice's call", output)
+	}
 }
