@@ -151,3 +151,42 @@ func TestRateLimitOfTheSourceLeavesTheKeyOfASingleSendUnused(t *testing.T) {
 		expectPayloads(t, ledger, "m1")
 	})
 }
+
+// The client's registry lacks the source's rate limit, so the send takes its key's own transaction.
+func TestUnstoredRefusalIsAnUnknownFateOnlyAfterAnUnansweredTransmission(t *testing.T) {
+	for _, hasUnanswered := range []bool{false, true} {
+		runInVirtualTime(t, func(t *testing.T) {
+			var isLimited atomic.Bool
+			isLimited.Store(true)
+			isFirst, startedAt := true, time.Now()
+			ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
+				switch {
+				case !transaction.KeepsKeysUnused && getFirstPayload(transaction) == "m1":
+					return fault{operationRefusal: ir.CodeRateLimited}
+				case hasUnanswered && isFirst:
+					isFirst = false
+					return fault{disconnect: true, drop: true}
+				case isLimited.Load():
+					return fault{refusal: ir.CodeRateLimited, refusalDetail: ir.UnstoredPrefix + "no tokens"}
+				}
+				return fault{}
+			})
+			ledger.rulesVersion.Store(5)
+			_, err := sdk.Send(t.Context(), "A", newOrderedMessage("m1", "key 1"))
+			if hasUnanswered {
+				expectUnknownFate(t, err)
+			} else {
+				expectEarlierWrite(t, err, ir.CodeRateLimited, true)
+			}
+			if elapsed := time.Since(startedAt); elapsed > time.Second {
+				t.Errorf("the refusal took %v, expected no wait", elapsed)
+			}
+			isLimited.Store(false)
+			for _, message := range []client.Message{newOrderedMessage("m1", "key 1"), newOrderedMessage("m2", "")} {
+				_, err = sdk.Send(t.Context(), "A", message)
+				mustSucceed(t, err)
+			}
+			expectPayloads(t, ledger, "m1", "m2")
+		})
+	}
+}

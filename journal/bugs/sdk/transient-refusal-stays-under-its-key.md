@@ -29,6 +29,7 @@ so the SDKs asked for the same key forever. Under rules version 5 a stored `back
 ## One rule for every transient refusal
 
 That left `paused` and `backlog_full` under every key, and `rate_limited` under a key's own transaction: that of a call, of TypeScript's options and of the JSON API.
+A model tester (clients) showed that the command line takes that transaction too, if its bundle precedes the limit.
 
 The wrong answers above have one cause: a sender took a refusal for the key's result, and the ledger later gave the key another. Both SDKs already have a kind of refusal that is no result.
 A refusal of a whole transaction answers one transmission. They report it as an unknown fate while another transmission has no answer, and as `ErrEarlierWriteUnknown` if the key may have been used before.
@@ -43,7 +44,7 @@ A refusal of a whole transaction answers one transmission. They report it as an 
 Its duplicate can still be applied, once, but its sender then had an unanswered transmission, and was not told "no effect". A call's error is transient if it would defer a message.
 Both SDKs set the flag once the ledger has reported version 5. A program of 54749450 gets the answers that it always got.
 
-**Tests.** `internal/gateway/unused_key_test.go`, `TestKeyedWritesSucceedAfterAPause`, `TestTransientRefusalLeavesAKeyUnused`. The two expected-failure tests became `TestKeyedBatchContinuesAfterAPause` and
+**Tests.** `internal/gateway/unused_key_test.go`, `TestKeyedWritesSucceedAfterAPause`, `TestUnstoredRefusalIsAnUnknownFateOnlyAfterAnUnansweredTransmission`, `TestTransientRefusalLeavesAKeyUnused`. The two expected-failure tests became `TestKeyedBatchContinuesAfterAPause` and
 `TestTransientRefusalLeavesItsKeyUnused`, whose transactions have the flag.
 
 **Cost.** With the new SDKs, `paused` and `backlog_full` are no longer a key's first result. A program that takes a new key after one, and later repeats the old key too, saves two messages.

@@ -65,9 +65,19 @@ test("writes that wait for one destination delay no write to another", async () 
   const replicas = createReplicaSet(10_000, (_, destination) =>
     destination === "b" && saved.length === 0 ? Promise.reject(createRefusal("overloaded", "b")) : Promise.resolve(String(saved.push(destination))),
   );
-  const submitTo = (destination: string) => replicas.submit(Buffer.from(destination), 0, false, [destination]);
+  const submitTo = (destination: string) => replicas.submit(Buffer.from(destination), 0, undefined, [destination]);
   await Promise.all([...Array.from({ length: 2000 }, () => submitTo("b")), submitTo("c")]);
   assert.deepEqual([saved[0], saved.length], ["c", 2001]);
+});
+
+test("calls that wait for a link delay neither a send nor a call of another application", async () => {
+  const saved: string[] = [];
+  const replicas = createReplicaSet(10_000, (_, name) =>
+    name === "lending" && saved.length < 2 ? Promise.reject(createRefusal("overloaded")) : Promise.resolve(String(saved.push(name))),
+  );
+  const call = (application: string) => replicas.submit(Buffer.from(application), 0, application);
+  await Promise.all([...Array.from({ length: 2000 }, () => call("lending")), replicas.submit(Buffer.from("c"), 0, undefined, ["c"]), call("other")]);
+  assert.deepEqual([saved[0], saved[1], saved.length], ["c", "other", 2002]);
 });
 
 test("a write to a congested destination waits behind the earlier ones without a try", async () => {
@@ -75,9 +85,9 @@ test("a write to a congested destination waits behind the earlier ones without a
   const replicas = createReplicaSet(3_600_000, (_, transaction) =>
     tried.push(transaction.slice(0, 5)) === 1 ? Promise.reject(createRefusal("overloaded", "b")) : Promise.resolve("saved"),
   );
-  const submitLarge = (prefix: string) => replicas.submit(Buffer.from(prefix.padEnd(5 * 2 ** 20)), 0, false, ["b"]);
+  const submitLarge = (prefix: string) => replicas.submit(Buffer.from(prefix.padEnd(5 * 2 ** 20)), 0, undefined, ["b"]);
   const first = submitLarge("first");
-  await replicas.submit(Buffer.from("other"), 0, false, ["c"]).then(() => setImmediate());
+  await replicas.submit(Buffer.from("other"), 0, undefined, ["c"]).then(() => setImmediate());
   await Promise.all([first, submitLarge("later")]);
   assert.deepEqual(tried, ["first", "other", "first", "later"]);
 });

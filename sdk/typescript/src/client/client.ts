@@ -331,12 +331,12 @@ export class Client {
     encode: (registry: Registry) => Uint8Array[],
     options: WriteOptions,
     messages: readonly Message[] = [],
-    isInboxCall = false,
+    calledApplication?: string,
   ): Promise<(CallResult | HopgateError)[]> {
     checkKeys("the options", options, ["idempotencyKey", "keyCreatedAt"]);
     const messageKeys = messages.map((message) => (message as Message | null)?.idempotencyKey); // `encode` checks the messages.
     return this.#keyFates.runWrite(ledgerName, options.idempotencyKey, messageKeys, () =>
-      this.#submitWrite(ledgerName, encode, options, messages, isInboxCall),
+      this.#submitWrite(ledgerName, encode, options, messages, calledApplication),
     );
   }
 
@@ -345,7 +345,7 @@ export class Client {
     encode: (registry: Registry) => Uint8Array[],
     { idempotencyKey, keyCreatedAt }: WriteOptions,
     messages: readonly Message[],
-    isInboxCall: boolean,
+    calledApplication: string | undefined,
   ): Promise<(CallResult | HopgateError)[]> {
     checkRule(!keyCreatedAt || idempotencyKey !== undefined, "invalid_argument", "keyCreatedAt needs idempotencyKey");
     const { ledger, operations, channels, operationChannels } = await this.#resolve(ledgerName, (registry) => ({
@@ -370,7 +370,7 @@ export class Client {
       );
       return submitInParts(operationChannels, (indexes) => {
         const selectPart = <T>(values: readonly T[]) => indexes.map((index) => values[index] as T);
-        return this.#submitWrite(ledgerName, () => selectPart(operations), {}, selectPart(messages), isInboxCall);
+        return this.#submitWrite(ledgerName, () => selectPart(operations), {}, selectPart(messages), calledApplication);
       });
     }
     const idle = this.#idleProducers.get(ledger.id) ?? [];
@@ -390,7 +390,9 @@ export class Client {
       const scope = this.#scopes.selectScope(getRecord(), producer, hasMessageKeys);
       const transaction = signTransaction(this.#registry.network, this.credentials, ledger.id, producer, encoded, timeMs, scope);
       const fetchResponse = async () =>
-        (await (await this.#awaitReplicas(ledger)).submit(transaction, ledger.finality_delay_ms, isInboxCall, destinations)) as Responses["Submit"];
+        (await (
+          await this.#awaitReplicas(ledger)
+        ).submit(transaction, ledger.finality_delay_ms, calledApplication, destinations)) as Responses["Submit"];
       const renew = async (retained: Uint8Array[]): Promise<Submission | undefined> => {
         await this.#pollReplicas(ledger);
         return this.#clocks.estimateMaxTime(ledger.id) < timeMs + PRODUCER_RETENTION_MS ? createSubmission(producer, retained) : undefined;
@@ -482,7 +484,7 @@ export class Client {
   /** Runs an application's call handler, and returns once that is final. */
   async call(ledger: string, application: string, input: Uint8Array | string, options: WriteOptions = {}): Promise<CallResult> {
     const operation = encodeCall(application, input);
-    return getOnlyResult(await this.#execute(ledger, () => [operation], options, [], application === "inbox"));
+    return getOnlyResult(await this.#execute(ledger, () => [operation], options, [], application));
   }
 
   /** Tells a restored ledger that this client has accounted for its writes in the lost blocks. */

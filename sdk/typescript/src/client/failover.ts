@@ -238,14 +238,17 @@ export class ReplicaSet {
   }
 
   /** Submits the same bytes until the leader gives a final answer. Only an UnknownFateError leaves open whether they were applied. */
-  async submit(transaction: Uint8Array, finalityDelayMs: number, isInboxCall = false, destinations: readonly string[] = []): Promise<unknown> {
-    const [fate, size, writes] = [{ isUnknown: false }, transaction.length, isInboxCall ? this.#inboxCalls : this.#writes];
+  async submit(transaction: Uint8Array, finalityDelayMs: number, calledApplication?: string, destinations: readonly string[] = []): Promise<unknown> {
+    const [fate, size, writes] = [{ isUnknown: false }, transaction.length, calledApplication === "inbox" ? this.#inboxCalls : this.#writes];
     const callSubmit = (acquireSlot?: CallHooks["acquireSlot"]) =>
       this.#call("Submit", { transaction: Buffer.from(transaction).toString("base64") }, finalityDelayMs, {
         acquireSlot,
         onFailure: (error) => {
           fate.isUnknown ||= error.mayHaveEffect;
-          if (error.retryScope && !acquireSlot) throw new QueueRefusal(error, error.retryScope.queue);
+          // The refusal of a call names no queue, because its application chooses the destinations.
+          const isDelayedCall = calledApplication !== undefined && error.retryAfterMs > 0;
+          const queue = isDelayedCall ? `calls of ${calledApplication}` : error.retryScope?.queue;
+          if (queue !== undefined && !acquireSlot) throw new QueueRefusal(error, queue);
         },
       });
     const submitInQueue = async (name: string, refusal?: ReplicaError) => {
