@@ -16,7 +16,7 @@ type Source interface {
 type Request struct {
 	Profile    *registry.Profile
 	Checkpoint ir.Checkpoint
-	// Certificate is set before Finish by a Source that has the validators' certificate, if the evidence lacks it.
+	// Certificate is set before Finish by a Source that has the validators' certificate. It becomes ir.Delivery.Certificate.
 	Certificate []byte
 	// Done is nil once the request has ended. The relayer sets it to nil to cancel the request.
 	Done func(evidence []byte, err *ir.Error)

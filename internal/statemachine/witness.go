@@ -40,10 +40,12 @@ type Witnessed interface {
 	ReportLostDelivery(witness ir.LedgerID, deliveries [][]byte) (transaction []byte)
 	// GetDeliveryDeadline returns the time after which no batch that a witness accepts can stop the machine, or 0.
 	GetDeliveryDeadline() ir.Time
-	// GetStoppingWitness returns the witness whose delivery has stopped the machine, or 0.
+	// ListStoppingWitnesses returns the witnesses whose deliveries have stopped the machine, or none if it has certified evidence.
+	ListStoppingWitnesses() []ir.LedgerID
+	// GetStoppingWitness returns the first of those, or 0.
 	GetStoppingWitness() ir.LedgerID
-	// DismissEvidence returns the leader's transaction that ends such a stop, and makes the machine ignore the deliveries
-	// of the witnesses in statements for its past restarts, and those of their statements that contradict it. It may
+	// DismissEvidence returns the leader's transaction that ends the stops by the witnesses in statements, and makes the
+	// machine ignore their deliveries for its past restarts, and those of their statements that contradict it. It may
 	// change statements, and returns nil if the machine's rules have no such transaction.
 	DismissEvidence(statements map[ir.LedgerID][][]byte) (transaction []byte)
 	// IsStopped reports whether the machine has found that the ledger lost final blocks.

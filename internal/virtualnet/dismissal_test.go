@@ -6,9 +6,33 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/apps/inbox"
-	"github.com/fallowmere/hopgate/internal/knownissue"
+	"github.com/fallowmere/hopgate/internal/ledger/clientwire"
 	"github.com/fallowmere/hopgate/ir"
 )
+
+// deliverWithoutCertificates submits sends to alpha, each of which has another destination. It stops the relayers, and
+// delivers their batches as a relayer of 54749450 does, so that a skip can dismiss that evidence.
+func (n *pair) deliverWithoutCertificates(sends ir.Transaction) {
+	n.t.Helper()
+	deliveries := map[ir.LedgerID]*ir.Delivery{}
+	n.World.Filter = func(from, to string, frame []byte) bool {
+		request, _ := clientwire.DecodeRequest(frame)
+		delivery, err := ir.DecodeDelivery(slices.Clone(request.Payload))
+		if err == nil {
+			deliveries[n.Registry.GetProfile(delivery.Link).To.ID] = delivery
+		}
+		return err != nil && dropCheckpoints(from, to, frame)
+	}
+	results := n.submitTransaction(alpha, sends).Results
+	n.waitUntil("the relayers submit the batches", func() bool { return len(deliveries) == len(results) })
+	n.powerOff(n.listRelayers())
+	n.World.Filter = dropCheckpoints
+	for _, result := range results {
+		destination := result.Sent[0].Destination
+		deliveries[destination].Certificate = nil
+		n.requireCode("", destination, deliveries[destination])
+	}
+}
 
 // rollBackWithSilentGamma returns when alpha has lost a block whose batch only gamma has. alpha and gamma are off, and
 // beta is alpha's other witness. outageTime is after the last block of disks.
@@ -25,8 +49,8 @@ links: [{between: [alpha, beta], protocol: light_client}, {between: [alpha, gamm
 	n.World.Filter = dropCheckpoints
 	disks, outageTime = n.backUpAlpha(), n.getOverview(alpha).Time.Add(ir.Second)
 	send := n.SignOperations(alpha, &ir.Send{Destination: gamma, Application: inbox.Name})
-	n.waitForVerdict(n.submitTransaction(alpha, send).Results[0].Sent[0])
-	n.powerOff(slices.Concat(n.listRelayers(), n.listReplicas(alpha), n.listReplicas(gamma)))
+	n.deliverWithoutCertificates(send)
+	n.powerOff(slices.Concat(n.listReplicas(alpha), n.listReplicas(gamma)))
 	n.World.RunFor(5 * time.Second) // The operator puts the old disks back.
 	return n, disks, outageTime
 }
@@ -107,12 +131,14 @@ func TestDismissalDuringTheWaitAppliesOnlyToItsWitness(t *testing.T) {
 	n.requireStop()
 }
 
-func TestKnownIssueSkipOfTwoWitnessesDismissesOne(t *testing.T) {
+func TestSkipOfTwoWitnessesDismissesBoth(t *testing.T) {
 	t.Parallel()
 	n := stopAlphaWithForgedBatch(t)
 	n.startAll(n.listReplicas(gamma))
 	n.World.RunFor(2 * time.Minute)
 	n.skipAlphaWitnesses(beta, gamma)
-	knownissue.Expect(t, !n.World.RunUntil(func() bool { return !n.isAlphaStopped() }, 10*time.Second),
-		"alpha stays stopped after a skip of both stopping witnesses")
+	if !n.World.RunUntil(func() bool { return !n.isAlphaStopped() }, 10*time.Second) {
+		t.Fatal("alpha stays stopped after a skip of both stopping witnesses")
+	}
+	n.callAlpha()
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/apps/inbox"
-	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol/optimistic"
 )
@@ -41,10 +40,11 @@ func TestRelayerThatFindsItsBatchConsumedByAVeryLateLostOneStopsTheLedger(t *tes
 	}
 }
 
-func TestKnownIssueLostBatchThatArrivesAfterAMinuteDoesNotStopTheLedger(t *testing.T) {
+func TestLostBatchOfALightClientThatArrivesAfterAMinuteStopsTheLedger(t *testing.T) {
 	t.Parallel()
-	knownissue.Expect(t, !stopsAfterVeryLateBatch(t, "light_client"),
-		"a ledger serves although its neighbour has accepted a light client's batch of a lost block long after the restart")
+	if !stopsAfterVeryLateBatch(t, "light_client") {
+		t.Fatal("alpha serves, expected the evidence of the lost batch to stop it")
+	}
 }
 
 func TestFalseCertificateInAForgedBatchStopsNoLedger(t *testing.T) {
@@ -65,12 +65,6 @@ func TestFalseCertificateInAForgedBatchStopsNoLedger(t *testing.T) {
 		t.Errorf("the idle alpha has made %d blocks in 20 s, expected it to check the certificate once", addedCount)
 	}
 	n.callAlpha()
-}
-
-func TestKnownIssueLaterBatchesEvictALostBatch(t *testing.T) {
-	t.Parallel()
-	knownissue.Expect(t, !detectsRollbackAfterBatches(t, 12, 130*time.Second),
-		"a rolled-back ledger keeps serving, because its skipped witness has evicted the lost batch")
 }
 
 // loseClaim returns when beta has the claim of a block that disks lack, and a certified checkpoint that disks have.
@@ -164,12 +158,8 @@ links: [{between: [alpha, beta], protocol: light_client}, {between: [alpha, gamm
 	disks := n.backUpAlpha()
 	sends := n.SignOperations(alpha,
 		&ir.Send{Destination: beta, Application: inbox.Name}, &ir.Send{Destination: gamma, Application: inbox.Name})
-	for _, result := range n.submitTransaction(alpha, sends).Results {
-		n.waitUntil("the destination executes the message", func() bool {
-			return n.GetGateway(result.Sent[0].Destination).GetDestinationStatus(result.Sent[0]).Outcome.Verdict != 0
-		})
-	}
-	n.powerOff(slices.Concat(n.listRelayers(), n.listReplicas(alpha), n.listReplicas(gamma)))
+	n.deliverWithoutCertificates(sends)
+	n.powerOff(slices.Concat(n.listReplicas(alpha), n.listReplicas(gamma)))
 	n.World.RunFor(5 * time.Second)
 	n.restartFrom(disks)
 	n.waitUntil("alpha waits", n.isAlphaWaiting)
@@ -199,7 +189,7 @@ func TestDeliveryWithACertificateNeedsRulesV5(t *testing.T) {
 	n.requireCode("", beta, delivery)
 }
 
-func TestKnownIssueLostOptimisticBatchAfterASkipDoesNotStopTheLedger(t *testing.T) {
+func TestLostOptimisticBatchAfterASkipStopsTheLedger(t *testing.T) {
 	t.Parallel()
 	n, disks := startWithoutCheckpoints(t, "optimistic")
 	delayed := n.withholdBatch()
@@ -212,6 +202,7 @@ func TestKnownIssueLostOptimisticBatchAfterASkipDoesNotStopTheLedger(t *testing.
 	n.requireCode("", beta, delayed)
 	n.startAll(n.listRelayers())
 	n.submitTransaction(alpha, n.signSend(alpha, "other"))
-	knownissue.Expect(t, !n.World.RunUntil(n.isAlphaStopped, 2*time.Minute),
-		"a ledger serves although its skipped witness has accepted an optimistic batch of a lost block")
+	if !n.World.RunUntil(n.isAlphaStopped, 2*time.Minute) {
+		t.Fatal("alpha serves, expected the certificate in the lost batch to stop it")
+	}
 }

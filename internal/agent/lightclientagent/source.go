@@ -16,6 +16,7 @@ type source struct{ host *agent.Host }
 
 func (s source) GetEvidence(request *agent.Request) {
 	s.host.GetCertificate(request.Checkpoint, func(certificate ir.Quorum, err *ir.Error) {
+		request.Certificate = []byte(ir.CertificateInEvidence)
 		request.Finish(lightclient.EncodeEvidence(certificate), err)
 	})
 }

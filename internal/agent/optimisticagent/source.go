@@ -49,6 +49,12 @@ func (s *source) GetEvidence(request *agent.Request) {
 		link = &sourceLink{endpoint: newEndpoint(s.host, request.Profile)}
 		s.links[link.id] = link
 	}
+	// The certificate is no part of the evidence, so the batch does not wait for it.
+	s.host.GetCertificate(request.Checkpoint, func(certificate ir.Quorum, err *ir.Error) {
+		if err == nil {
+			request.Certificate = certificate.Append(nil)
+		}
+	})
 	link.unclaimed = append(link.unclaimed, request)
 	link.scheduleQuery(0)
 }

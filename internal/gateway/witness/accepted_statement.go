@@ -85,7 +85,7 @@ func (e *Evidence) retainStatement(retained *acceptedStatements, verified *Trans
 		added.Height, added.Time = checkpoint.Height, checkpoint.Time
 	}
 	if delivery, ok := verified.Decoded.(*ir.Delivery); ok {
-		added.LateCertificate = e.encodeLateCertificate(delivery, verified.Checkpoint, now)
+		added.LateCertificate = encodeLateCertificate(delivery, verified.Checkpoint)
 	}
 	if added.Origin == originProtocol && e.block.HasRulesV5() {
 		added.Claim.LastAcceptedAt = max(now, e.block.Time)

@@ -7,20 +7,16 @@ import (
 )
 
 // The batch of a link's own signers may be forged, so it stops no ledger that serves. From rules version 5 on, a
-// relayer adds the validators' certificate, which does. The witness retains it only if the batch is late enough to have
-// followed a restart, and does not verify it: the sender does, as for any ir.CheckpointTransaction.
+// relayer adds the validators' certificate, which does. The witness retains those that may end a lost history, and does
+// not verify them: the sender does, as for any ir.CheckpointTransaction. It gets them from its poll after a restart, and
+// from each relayer that has not delivered those batches itself.
 
-// minLateness is less than the time that a restart and its witnesses' answers take.
-const minLateness = ir.Second / 10
-
-// encodeLateCertificate returns the ir.CheckpointTransaction of a delivery that is accepted at now, or nil if it is not
-// late or has no certificate.
-func (e *Evidence) encodeLateCertificate(delivery *ir.Delivery, checkpoint ir.Checkpoint, now ir.Time) []byte {
-	sender := e.block.Registry.GetProfile(delivery.Link).From
-	if len(delivery.Certificate) == 0 || now.Sub(checkpoint.Time) < sender.FinalityDelay+minLateness {
+// encodeLateCertificate returns the ir.CheckpointTransaction of delivery, or nil if it has no certificate.
+func encodeLateCertificate(delivery *ir.Delivery, checkpoint ir.Checkpoint) []byte {
+	if len(delivery.Certificate) == 0 {
 		return nil
 	}
-	certificate, err := ir.DecodeQuorum(delivery.Certificate)
+	certificate, err := delivery.DecodeCertificate()
 	if err != nil {
 		return nil
 	}
@@ -35,7 +31,7 @@ func (s *acceptedStatement) listLateCertificates() [][]byte {
 	return append(slices.Clip(s.Earlier.LateCertificates), s.LateCertificate)
 }
 
-// ListLateCertificates returns the unverified ir.CheckpointTransactions of the late batches of ledger.
+// ListLateCertificates returns the unverified ir.CheckpointTransactions of the retained batches of ledger.
 func (e *Evidence) ListLateCertificates(ledger ir.LedgerID) (transactions [][]byte) {
 	for _, accepted := range e.listStatements(ledger) {
 		if accepted.Incarnation >= e.block.Registry.GetLedger(ledger).Incarnation {

@@ -16,7 +16,7 @@ import (
 // answer. The ledger then stops if the batch is dated in one of its outages, and the operator can dismiss that.
 // Only the ledger's own validators can stop it with a batch that arrives after the restart. That of a link's other
 // signers counts only if it would have kept the ledger waiting, had the witness not been skipped. A claim is not
-// enough, because it needs only one key and has executed nothing. late_certificate.go covers the later batches.
+// enough, because it needs only one key and has executed nothing. late_certificate.go covers the batches with a certificate.
 
 const (
 	// maxDeliveryDelay is the time after a restart until which a witness's acceptance of a batch can stop the ledger.
@@ -45,7 +45,7 @@ type earlierDeliveries struct {
 	// BeforeLongOutages replaces BeforeOutages for gaps of at least 2, 4, 8... times minGapDuration, so that shorter
 	// pauses of the link cannot evict them.
 	BeforeLongOutages [longOutageClassCount][][]byte `json:",omitzero"`
-	// LateCertificates are those of the late batches before a gap of either kind.
+	// LateCertificates are those of the batches before a gap of either kind.
 	LateCertificates [][]byte `json:",omitzero"`
 }
 
@@ -174,6 +174,17 @@ func (e *Evidence) GetStoppingWitness() ir.LedgerID {
 	return e.state.Rollbacks[0].Witness
 }
 
+// ListStoppingWitnesses implements statemachine.Witnessed.
+func (e *Evidence) ListStoppingWitnesses() (witnesses []ir.LedgerID) {
+	for _, known := range e.state.Rollbacks {
+		if known.Witness == 0 {
+			return nil
+		}
+		witnesses = append(witnesses, known.Witness)
+	}
+	return witnesses
+}
+
 // isDismissed also accepts a dismissal from before rules version 5, which applies to statement at every witness.
 func (e *Evidence) isDismissed(witness ir.LedgerID, statement []byte) bool {
 	return slices.Contains(e.state.Dismissed.StatementHashes, sha256.Sum256(statement)) ||
@@ -195,8 +206,10 @@ func (e *Evidence) DismissEvidence(statements map[ir.LedgerID][][]byte) []byte {
 	if !e.block.HasRulesV3() {
 		return nil
 	}
-	if witness := e.GetStoppingWitness(); witness != 0 {
-		statements[witness] = append(slices.Clip(statements[witness]), e.state.Rollbacks[0].Checkpoint.Encode())
+	for _, known := range e.state.Rollbacks {
+		if listed, isNamed := statements[known.Witness]; isNamed {
+			statements[known.Witness] = append(slices.Clip(listed), known.Checkpoint.Encode())
+		}
 	}
 	var hashes []ir.Hash
 	for _, witness := range slices.Sorted(maps.Keys(statements)) {

@@ -27,7 +27,7 @@ type witnessWait struct {
 	// restored lists those of skipped whose answers must still agree with this ledger. See SkipRestoredWitnesses.
 	restored []ir.LedgerID
 	// overridden lists those of skipped that contradicted this ledger when the operator skipped them.
-	overridden []*polledWitness
+	overridden []ir.LedgerID
 	// restoreRequest lists all ledgers that the operator restores, whether or not they have blocked this one.
 	restoreRequest []ir.LedgerID
 }
@@ -177,7 +177,7 @@ func (p *Poll) advanceWait(witness *polledWitness) {
 		return
 	default:
 		if len(p.wait.overridden) > 0 {
-			p.dismissEvidence(p.wait.overridden...)
+			p.dismissEvidence(p.wait.overridden)
 		}
 		// The machine records the restart, in case it has lost blocks that no witness has shown.
 		p.leader.CloseBlock()
@@ -192,11 +192,12 @@ func (p *Poll) advanceWait(witness *polledWitness) {
 }
 
 // dismissEvidence records that the operator has declared forged what witnesses have against this ledger.
-func (p *Poll) dismissEvidence(witnesses ...*polledWitness) {
+func (p *Poll) dismissEvidence(witnesses []ir.LedgerID) {
 	statements := map[ir.LedgerID][][]byte{}
-	for _, witness := range witnesses {
-		if witness != nil && witness.report != nil {
-			statements[witness.Ledger] = witness.report.statements
+	for _, id := range witnesses {
+		statements[id] = nil
+		if witness := p.findWitness(id); witness != nil && witness.report != nil {
+			statements[id] = witness.report.statements
 		}
 	}
 	p.leader.Include(p.machine.DismissEvidence(statements), nil)
@@ -215,10 +216,11 @@ func (p *Poll) ListBlockers() []Blocker {
 // It also ends a stop whose only evidence is a batch that one of ledgers accepted.
 // For BlockClock it skips only the comparison of the times, because that answer is not checked yet.
 func (p *Poll) SkipWitnesses(ledgers []ir.LedgerID) (isSkipped bool) {
-	if p != nil && !p.IsCheckingTime() && p.machine.GetStoppingWitness() != 0 &&
-		slices.Contains(ledgers, p.machine.GetStoppingWitness()) {
-		p.dismissEvidence(p.findWitness(p.machine.GetStoppingWitness()))
-		isSkipped = true
+	if p != nil && !p.IsCheckingTime() {
+		named := slices.DeleteFunc(p.machine.ListStoppingWitnesses(), func(id ir.LedgerID) bool { return !slices.Contains(ledgers, id) })
+		if isSkipped = len(named) > 0; isSkipped {
+			p.dismissEvidence(named)
+		}
 	}
 	for _, blocker := range p.ListBlockers() {
 		switch wait := p.wait; {
@@ -227,7 +229,7 @@ func (p *Poll) SkipWitnesses(ledgers []ir.LedgerID) (isSkipped bool) {
 			wait.timeSkipped, isSkipped = append(wait.timeSkipped, blocker.Ledger), true
 		default:
 			if witness := p.findWitness(blocker.Ledger); witness != nil && witness.isContradicting() {
-				wait.overridden = append(wait.overridden, witness)
+				wait.overridden = append(wait.overridden, witness.Ledger)
 			}
 			wait.skipped, isSkipped = append(wait.skipped, blocker.Ledger), true
 			wait.restored = slices.DeleteFunc(wait.restored, func(id ir.LedgerID) bool { return id == blocker.Ledger })

@@ -13,4 +13,7 @@ stopped records one batch of each witness, and serves only when all are dismisse
 
 **Tests.** The three in `internal/virtualnet/dismissal_test.go` fail without the fix.
 
-**Cost.** Forged batches at several witnesses can need one skip each. A dismissed checkpoint stays dismissed at every witness that has the same one.
+**Cost.** A dismissed checkpoint stays dismissed at every witness that has the same one.
+
+**A skip of two witnesses then dismissed only the first,** because the leader compared the names with that one alone. It now dismisses every named witness that stops the ledger, in one transaction
+(`TestSkipOfTwoWitnessesDismissesBoth`, which was an expected failure). No block computes anything else.

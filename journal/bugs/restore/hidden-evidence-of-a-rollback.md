@@ -40,17 +40,27 @@ A relayer that omits it leaves things as they were.
 
 **Cost.** 198 bytes per committee batch with three signatures, on the wire and in the receiver's log: a batch of one short message grew from 254 to 452 bytes. No signature check is added. The effect on the peak was not measured.
 
-## A light client's batch after a minute: open
+## A light client's batch after a minute, an optimistic batch, and an evicted batch: fixed
 
-**Attempt.** The same mechanism, with the batch's evidence as its certificate. The late lost batch then stopped its sender, after 10 minutes too. So did a batch that the validators' keys had forged, which has the same bytes:
-`TestSkipEndsTheStopByAForgedBatchForThatRestart` and two cases of `TestForgedBatchStopsNoLedgerOutsideTheLimitsOfARestart` failed, because the skip that `health` prints no longer ended the stop. The attempt was removed.
+**A failed attempt.** The witness took every late light-client batch's evidence for its certificate. The lost batch then stopped its sender after 10 minutes too. So did a batch that the validators' keys had forged, which has the same bytes:
+`TestSkipEndsTheStopByAForgedBatchForThatRestart` and two cases of `TestForgedBatchStopsNoLedgerOutsideTheLimitsOfARestart` failed, because the skip that `health` prints no longer ended the stop.
 
-No rule passes both the case "accepted after a minute" and `TestKnownIssueLostBatchThatArrivesAfterAMinuteDoesNotStopTheLedger`. Giving up the former is possible, since stolen validator keys can stop a ledger anyway,
-but it needs a remedy that is a revocation and no skip.
+**What it missed.** The bytes need not be the same. A relayer has read its batch from the sender, and can say so. A thief of the validators' keys can say so too, but can submit a certified checkpoint to the sender anyway, so gains nothing.
+The eviction had seemed to need an unbounded list. But no later batch arrives without a relayer that reaches both ledgers, and each relayer compares the witness's certificates with the sender when it starts or takes a link over.
+It found none, because the witness kept only those of late batches.
 
-## Also open
+**Fix.** Every protocol's batch has a certificate, and the witness keeps the newest of each link, and the last 8 before a gap.
 
-- A skipped witness evicts a lost batch after 8 later ones that each follow a pause as long as the outage, while the two ledgers cannot ask each other (`TestKnownIssueLaterBatchesEvictALostBatch`).
-  The witness cannot tell those pauses from the outage, so any bounded list has such a run. Claims have the same bound.
-- An optimistic batch has no certificate. Its claim precedes it by the window, so it is evidence at the restart, unless that witness is skipped
-  (`TestKnownIssueLostOptimisticBatchAfterASkipDoesNotStopTheLedger`). No fix was tried. The committees' fix would add its 198 bytes to every optimistic batch.
+| Protocol | The certificate | Bytes per batch |
+|---|---|---|
+| `committee` | As before | No more |
+| `light_client` | One zero byte, which refers to the evidence | 4 |
+| `optimistic` | From the relayer's cache of publications, or else from the sender. The batch does not wait for it | About 198 |
+
+**Tests.** `TestLostBatchOfALightClientThatArrivesAfterAMinuteStopsTheLedger`, `TestLostOptimisticBatchAfterASkipStopsTheLedger` and `TestRelayerBringsTheCertificateOfALostBatchFromASkippedWitness`.
+The tests of forged batches are unchanged. Those of dismissals and of the lists' bounds now deliver their true batches without a certificate, which would stop the ledger before the case that they check.
+
+**Cost.** Those bytes, one encoding of a certificate per batch on each replica, and up to 9 certificates per link in the state. The effect on the peak was not measured.
+
+**Left.** A batch without a certificate has the earlier bounds: below rules version 5, or if the sender of an optimistic batch has certified nothing for its relayer by the time of the delivery.
+That is the limit on volume snapshots in the README.

@@ -28,7 +28,7 @@ for good if the operator then put the right disks back.
 breaks a promise (`TestKnownIssueForgedBatchStopsARestartedLedger`). The witness has the same bytes for a lost batch and a forged one, so no rule can
 stop for one alone. `ledger skip-witness` ends that stop. One proposer's claim stops nothing.
 
-**Still open.** A batch that arrives after the minute, without its checkpoint (`TestKnownIssueLostBatchThatArrivesAfterAMinuteDoesNotStopTheLedger`).
+**Left then, and [fixed](hidden-evidence-of-a-rollback.md) under rules version 5.** A batch that arrives after the minute, without its checkpoint (`TestKnownIssueLostBatchThatArrivesAfterAMinuteDoesNotStopTheLedger`).
 Without a limit, a stolen committee could stop its sender at any time. That objection does not hold for a light client, whose witness could push the
 certificate; this was not built. A claim or a cursor alone stops no ledger after a skip, and neither does a batch that is dated after the restart
 because the ledger's clocks went back.
