@@ -118,7 +118,7 @@ func Open(config Config, store statemachine.Store) (*Gateway, error) {
 	g.setRegistry(current)
 	g.admission = admission.NewController(admission.Parts{
 		Block: g.block, Decoder: g.decoder, Restore: g.restore, Links: g.links, Producers: g.producers,
-		Revisions: g.revisions, Witness: g.witness, Paths: g.source,
+		Revisions: g.revisions, Witness: g.witness, Paths: g.source, Host: g.host,
 	}, config.DrawSample)
 	g.source.SetResendObserver(g.admission.AddResend)
 	return g, nil

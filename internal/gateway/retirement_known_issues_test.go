@@ -31,10 +31,3 @@ func TestKnownIssueLedgerSavesSendsUntilItLearnsOfItsRetirement(t *testing.T) {
 	knownissue.Expect(t, result.Err == nil && f.hub.GetOverview(f.Now).Streams[0].NeedsResolution == 1,
 		"a retired ledger saves a send, which then needs a resolution")
 }
-
-func TestKnownIssueLedgerRetiredUnderRulesVersion4TakesCalls(t *testing.T) {
-	f := newFixtureWithRules(t, 4)
-	f.setPhaseOfHub(registry.PhaseRetired)
-	knownissue.Expect(t, f.hub.Execute(&ir.Call{Application: "script", Input: []byte("set:key")})[0].Err == nil,
-		"a call changes the state of a retired ledger, which cannot be restored")
-}

@@ -119,14 +119,39 @@ func TestRetiredLedgerTakesOnlyTheCallsOfQueueConsumers(t *testing.T) {
 			f.alpha.Send(1, &ir.Send{Destination: hub, Application: inbox.Name})
 			f.Settle(ir.Minute)
 			f.setPhaseOfHub(registry.PhaseRetired)
-			results := f.hub.Execute(
+			var results []ir.OperationResult
+			// A leader of 54749450 admits the transaction under rules version 4.
+			f.hub.Include(f.signHubCalls(
 				&ir.Call{Application: "script", Input: []byte("set:key")},
 				&ir.Call{Application: "inbox", Input: inbox.EncodeCommit(1)},
-			)
+			), func(response ir.Response) { results = response.Results })
+			f.hub.WaitForResponses()
 			expectCode(t, results[0].Err, expected)
 			expectCode(t, results[1].Err, "")
 		})
 	}
+}
+
+func (f *fixture) signHubCalls(calls ...ir.Operation) []byte {
+	return f.hub.Sign(ir.ClientTransaction{Producer: f.hub.NewProducer(), Sequence: 1, Operations: calls, KeyCreatedAt: f.Now, IsScoped: true})
+}
+
+func TestLedgerRetiredUnderRulesVersion4AdmitsOnlyRepeatsAndTheCallsOfQueueConsumers(t *testing.T) {
+	f := newFixtureWithRules(t, 4)
+	f.alpha.Send(1, &ir.Send{Destination: hub, Application: inbox.Name})
+	f.Settle(ir.Minute)
+	call := &ir.Call{Application: "script", Input: []byte("set:key")}
+	earlier := f.signHubCalls(call)
+	requireSuccess := func(response ir.Response) {
+		expectCode(t, response.Err, "")
+		expectCode(t, response.Results[0].Err, "")
+	}
+	expectCode(t, f.hub.Submit(earlier, requireSuccess), "")
+	f.setPhaseOfHub(registry.PhaseRetired)
+
+	expectCode(t, f.hub.Submit(f.signHubCalls(call), nil), ir.CodeUnknownLedger)
+	expectCode(t, f.hub.Submit(earlier, requireSuccess), "")
+	expectCode(t, f.hub.Execute(&ir.Call{Application: "inbox", Input: inbox.EncodeCommit(1)})[0].Err, "")
 }
 
 func TestRestoreReportsAnOpenRangeForASourceThatWasRetiredWithoutItsStreamEnds(t *testing.T) {

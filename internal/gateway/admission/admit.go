@@ -6,6 +6,7 @@ import (
 	"cmp"
 
 	"github.com/fallowmere/hopgate/internal/congestion"
+	"github.com/fallowmere/hopgate/internal/gateway/apphost"
 	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/links"
 	"github.com/fallowmere/hopgate/internal/gateway/prepare"
@@ -29,6 +30,7 @@ type Parts struct {
 	Revisions *revisions.Log
 	Witness   *witness.Evidence
 	Paths     Paths
+	Host      *apphost.Host
 }
 
 // Controller decides which transactions enter a leader's blocks.

@@ -6,6 +6,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/gateway/restore"
 	"github.com/fallowmere/hopgate/internal/share"
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 // pendingWorkSlack is the estimated work that a client may have in blocks that are final but not applied.
@@ -33,7 +34,7 @@ func (c *Controller) checkClientLoad(client string, now ir.Time) *ir.Error {
 	return nil
 }
 
-// admitClientTransaction adds transaction to the view. It skips the checks of the key's time and of queues if it isInLog.
+// admitClientTransaction adds transaction to the view. It skips the checks of the key's time, of a retirement and of queues if it isInLog.
 func (c *Controller) admitClientTransaction(
 	transaction *ir.ClientTransaction, work int, now ir.Time, isInLog bool,
 ) *ir.Error {
@@ -53,6 +54,11 @@ func (c *Controller) admitClientTransaction(
 			return err
 		}
 	}
+	if transaction.Sequence > last && !isInLog && !c.parts.Block.HasRulesV5() {
+		if err := c.checkRetiredCalls(transaction); err != nil {
+			return err
+		}
+	}
 	if transaction.Sequence > last {
 		if err := c.admitLoads(transaction, now, isInLog); err != nil {
 			return err
@@ -62,6 +68,23 @@ func (c *Controller) admitClientTransaction(
 	c.view.clients.rate.TakeTokens(transaction.Sender, int64(work), now, estimatedWorkRate)
 	if transaction.Sequence > last { // a repeat is included too, so that Apply returns its stored response
 		c.view.producers[string(key)] = transaction.Sequence
+	}
+	return nil
+}
+
+// checkRetiredCalls refuses transaction if it has a call that a retired ledger refuses in Apply from rules version 5 on.
+// A retired ledger keeps its rules version.
+func (c *Controller) checkRetiredCalls(transaction *ir.ClientTransaction) *ir.Error {
+	admitted, id := c.getAdmittedRegistry(), c.parts.Block.LedgerID
+	if admitted.GetPhase(id) != registry.PhaseRetired {
+		return nil
+	}
+	for _, operation := range transaction.Operations {
+		if call, isCall := operation.(*ir.Call); isCall {
+			if application, err := c.parts.Host.GetApplication(call.Application); err == nil && !application.HasCursors() {
+				return admitted.CheckActive(id)
+			}
+		}
 	}
 	return nil
 }

@@ -8,7 +8,6 @@
 `--abandon-loans` skips that. From rules version 5, a retired ledger refuses the calls of every application but one with cursors, whose consumers must finish.
 
 An interface through which any application can object was considered, and not built: it is a new feature, and the existing query answers for the only stock application that locks anything.
-Refusing calls at admission would cover rules version 4, but refuses whole transactions, with their repeats and other operations.
 
 **Tests.** `TestLedgerWithAnOpenLoanIsNotRetired` and `TestRetiredLedgerTakesOnlyTheCallsOfQueueConsumers`.
 
@@ -19,4 +18,6 @@ The collateral's ledger knows both cases, so the command now asks every ledger t
 That query is decoded apart from the calls, whose errors are part of a block. A replica of an earlier release lacks it, and the command then refuses.
 `TestLenderIsNotRetiredBeforeItsReleaseHasArrived` has both cases, and replaces the expected failure, which set the phases without the command.
 
-**Left.** A ledger that was retired under rules version 4 still takes calls (`TestKnownIssueLedgerRetiredUnderRulesVersion4TakesCalls`).
+**Earlier rules.** `activate-rules` skips retired ledgers, so one that 54749450 had retired took calls for good. Its leader now refuses them at admission, which changes no block.
+That had been rejected because it would refuse repeats too. But the leader knows the producer's last sequence, so a repeat is still admitted and gets its stored response
+(`TestLedgerRetiredUnderRulesVersion4AdmitsOnlyRepeatsAndTheCallsOfQueueConsumers`). The cost is that a new transaction with such a call is refused as a whole, also if it commits an inbox.
