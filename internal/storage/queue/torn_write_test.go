@@ -7,8 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/storage"
+	"github.com/fallowmere/hopgate/internal/storage/diskfile"
 )
 
 var errPowerLoss = errors.New("power loss")
@@ -28,10 +28,9 @@ func (f tearingFile) WriteAt(data []byte, offset int64) (int, error) {
 	return 0, errors.Join(errPowerLoss, err)
 }
 
-func TestKnownIssueTornPageDamagesCommittedQueueRecords(t *testing.T) {
-	store, random := newTestStore(t), rand.NewChaCha8([32]byte{1})
-	index := store.Queue("a").Append(makeBytes(random, 100))
-	commitStore(t, store)
+// requireRecordAfterTornCommit tears the write of another commit, and reads the committed record at index of queue "a".
+func requireRecordAfterTornCommit(t *testing.T, store *Store, index uint64) {
+	t.Helper()
 	readCommitted := func() error {
 		reopened := NewStore(store.db, Options{FS: store.files.FS, Directory: store.files.Directory, CacheBytes: 8 << 10})
 		defer reopened.Close()
@@ -40,9 +39,32 @@ func TestKnownIssueTornPageDamagesCommittedQueueRecords(t *testing.T) {
 	requireEqual(t, "error of the read before the torn write", readCommitted(), nil)
 
 	store.table.files.FS = tearingFS{store.files.FS}
-	store.Queue("a").Append(makeBytes(random, 100))
-	batch := store.db.NewBatch()
-	_, err := store.BeginCommit().Write(batch, nil)
+	store.Queue("a").Append(make([]byte, 100))
+	_, err := store.BeginCommit().Write(store.db.NewBatch(), nil)
 	requireEqual(t, "the commit fails with errPowerLoss", errors.Is(err, errPowerLoss), true)
-	knownissue.Expect(t, errors.Is(readCommitted(), storage.ErrCorrupt), "a torn write of a commit corrupts a record of the previous commit")
+	requireEqual(t, "error of the read after the torn write", readCommitted(), nil)
+}
+
+func TestTornWriteDamagesNoCommittedRecord(t *testing.T) {
+	// The larger chunks end just before, at and after a page boundary.
+	sizes := []int{100}
+	for size := diskfile.PageSize - 32; size < diskfile.PageSize; size++ {
+		sizes = append(sizes, size)
+	}
+	for _, size := range sizes {
+		store := newScaledStore(t, pageScale)
+		index := store.Queue("a").Append(makeBytes(rand.NewChaCha8([32]byte{1}), size))
+		commitStore(t, store)
+		requireRecordAfterTornCommit(t, store, index)
+	}
+}
+
+func TestFileWithoutPaddingIsNotContinued(t *testing.T) {
+	store := newScaledStore(t, pageScale)
+	index := store.Queue("a").Append(makeBytes(rand.NewChaCha8([32]byte{1}), 100))
+	commitStore(t, store)
+	for _, usage := range store.table.usage {
+		usage.size = usage.liveBytes
+	}
+	requireRecordAfterTornCommit(t, store, index)
 }
