@@ -140,7 +140,7 @@ func (p *proposer) closeBlock(now time.Duration, isInterim bool) {
 	p.scheduler.RecordBlock(now, isInterim)
 	closed := closedBlock{Block: statemachine.Block{
 		Time: p.getBlockTime(now), IsInterim: isInterim || !needsRegular, PrecedesService: p.witnesses.IsBlocking(),
-		ClockStep: r.clock.TakeClockStep(p.lastBlockTime), ClockLag: r.clock.GetCorrections().GetClockLag(),
+		ClockStep: r.clock.TakeClockStep(p.lastBlockTime, r.machine.HasRulesV5()), ClockLag: r.clock.GetCorrections().GetClockLag(),
 	}}
 	waiters := p.takeTransactions(&closed, now)
 	if p.lastBlockTime = closed.Time; !closed.IsInterim {

@@ -19,6 +19,7 @@ func (r *Replica) updateQuorumClock() {
 		// Entry 1 is never a block.
 		IsLogNew: r.log.GetLast().Index <= 1, HasPendingBlock: r.log.GetLast().Index > max(r.applied.Index, 1) || len(r.proposer.proposals) > 0,
 		IsCheckingTime: r.proposer.witnesses.IsCheckingTime(), TickCount: r.node.GetTickCount(),
+		SumRecentSteps: func() ir.Duration { return r.log.SumRecentClockSteps(&r.applied, r.config.FinalityDelay) },
 	}, func() clock.Stamp { return r.log.ReadLastStamp(&r.applied) })
 	if isMeasured {
 		r.proposer.witnesses.ResumeWitnessPoll()

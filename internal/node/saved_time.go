@@ -21,8 +21,8 @@ import (
 
 const (
 	savedTimeName = "TIME"
-	// Version 2 is version 1 of a machine whose clock is synchronized.
-	savedTimeVersion, synchronizedTimeVersion = 1, 2
+	// Version 2 is version 1 of a machine whose clock is synchronized. With stepsFlag, clock.RecentSteps follow the bounds.
+	savedTimeVersion, synchronizedTimeVersion, stepsFlag = 1, 2, 4
 	// The saved time is compared with the ledger's at every savedTimeInterval, and replaced if a bound is more
 	// than maxSavedTimeError off. The allowance for drift alone causes that every 100 s.
 	savedTimeInterval = 500 * time.Millisecond
@@ -43,20 +43,28 @@ type savedTime struct {
 	isSynchronized bool
 }
 
+func listStepFields(steps *clock.RecentSteps) []*time.Duration {
+	return []*time.Duration{&steps.FinalityLag, &steps.ReadLead, &steps.SkippedFrom, &steps.SkippedSize}
+}
+
 func (s savedTime) encode() []byte {
 	version := byte(savedTimeVersion)
 	if s.isSynchronized {
 		version = synchronizedTimeVersion
 	}
-	encoded := wire.AppendUint(wire.AppendBytes([]byte{version}, s.at.id), s.at.elapsed)
+	encoded := wire.AppendUint(wire.AppendBytes([]byte{version | stepsFlag}, s.at.id), s.at.elapsed)
 	encoded = wire.AppendUint(wire.AppendUint(encoded, s.bounds.Low), s.bounds.High)
+	for _, field := range listStepFields(&s.bounds.Steps) {
+		encoded = wire.AppendUint(encoded, *field)
+	}
 	checksum := sha256.Sum256(encoded)
 	return append(encoded, checksum[:]...)
 }
 
 func decodeSavedTime(encoded []byte) (savedTime, error) {
 	reader := wire.NewReader(encoded)
-	version := reader.Byte()
+	firstByte := reader.Byte()
+	version := firstByte &^ stepsFlag
 	if version != savedTimeVersion && version != synchronizedTimeVersion {
 		reader.Fail("unknown version %d", version)
 	}
@@ -65,6 +73,11 @@ func decodeSavedTime(encoded []byte) (savedTime, error) {
 		at:             bootTime{id: string(reader.Blob()), elapsed: readDuration()},
 		bounds:         clock.TimeBounds{Low: readDuration(), High: readDuration()},
 		isSynchronized: version == synchronizedTimeVersion,
+	}
+	if firstByte&stepsFlag != 0 {
+		for _, field := range listStepFields(&saved.bounds.Steps) {
+			*field = readDuration()
+		}
 	}
 	if checksum := sha256.Sum256(reader.Since(0)); reader.Hash() != checksum {
 		reader.Fail("the checksum is wrong")
@@ -153,6 +166,9 @@ func (s *savedTime) update(path string, current savedTime) error {
 
 func (s savedTime) agreesWith(current savedTime) bool {
 	bounds := s.getBounds(current.at)
-	return bounds != nil && s.isSynchronized == current.isSynchronized &&
-		max((bounds.Low-current.bounds.Low).Abs(), (bounds.High-current.bounds.High).Abs()) <= maxSavedTimeError
+	// The skipped time grows only with the bounds, and a saved one is void after the next block.
+	return bounds != nil && s.isSynchronized == current.isSynchronized && max(
+		(bounds.Low-current.bounds.Low).Abs(), (bounds.High-current.bounds.High).Abs(),
+		(bounds.Steps.FinalityLag-current.bounds.Steps.FinalityLag).Abs(), (bounds.Steps.ReadLead-current.bounds.Steps.ReadLead).Abs(),
+	) <= maxSavedTimeError
 }

@@ -15,6 +15,7 @@ func TestSavedTimeCountsOnlyIntactAndWithinOneBoot(t *testing.T) {
 	saved := savedTime{
 		at: bootTime{id: "first", elapsed: time.Minute}, bounds: clock.TimeBounds{Low: time.Hour, High: time.Hour},
 	}
+	saved.bounds.Steps = clock.RecentSteps{FinalityLag: 1, ReadLead: 2, SkippedFrom: 3, SkippedSize: 4}
 	encoded := saved.encode()
 	if decoded, err := decodeSavedTime(encoded); err != nil || decoded != saved {
 		t.Fatalf("decoded %v with error %v, expected %v", decoded, err, saved)
@@ -33,7 +34,7 @@ func TestSavedTimeCountsOnlyIntactAndWithinOneBoot(t *testing.T) {
 			t.Errorf("bounds at %v are %v, expected none", now, bounds)
 		}
 	}
-	expected := clock.TimeBounds{Low: time.Hour + 4999*time.Millisecond, High: time.Hour + 5001*time.Millisecond}
+	expected := clock.TimeBounds{Low: time.Hour + 4999*time.Millisecond, High: time.Hour + 5001*time.Millisecond, Steps: saved.bounds.Steps}
 	bounds := saved.getBounds(bootTime{id: "first", elapsed: 65 * time.Second})
 	if bounds == nil || *bounds != expected {
 		t.Errorf("bounds after 5 s are %v, expected %v", bounds, expected)

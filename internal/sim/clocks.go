@@ -103,7 +103,11 @@ func (s *simulation) checkWindow(l *ledgerState, claim *event.Claim) {
 	window, claimedAt := s.operator.registry.GetProfile(claim.Link).Link.ChallengeWindow.Std(), l.clock.claims[*claim]
 	elapsed := s.World.Now().Sub(claimedAt) - s.Registry.GetLedger(l.id).FinalityDelay.Std()
 	s.count("run/checked_windows")
-	if elapsed < window-clockTolerance.Std() {
+	tolerance := clockTolerance
+	if version := s.options.RulesVersion; version != 0 && version < 5 { // Their blocks record no small step.
+		tolerance = l.clock.getMaxGain(window)
+	}
+	if elapsed < window-tolerance.Std() {
 		s.fail(CheckWindow, "%s accepted height %d %s after its claim; the challenge window is %s",
 			s.operator.registry.FormatLink(claim.Link), claim.Height, elapsed, window)
 	}

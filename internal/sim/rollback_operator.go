@@ -71,14 +71,16 @@ func (s *simulation) announceRestore(l *ledgerState, name string) {
 // selectSkip returns why the operator lets the leader of l serve without blocker, or "".
 func (s *simulation) selectSkip(l *ledgerState, leader *ledger.Replica, blocker witness.Blocker) string {
 	r := s.rollback
+	// Every printed remedy that skips a witness requires this, because a skip also ends the check of the time.
+	hasNoFastTime := l.clock.step.offset <= 0 && leader.GetStatus().OwnClockOffset > -maxFollowedStep
 	switch isRolledBack := r.hasHappened(l) && r.restoreRevision == 0; {
-	case isRolledBack && r.isSkipPlanned && blocker.Reason == witness.BlockSilent &&
+	case isRolledBack && r.isSkipPlanned && blocker.Reason == witness.BlockSilent && hasNoFastTime &&
 		s.getTime().Sub(r.time) > rollbackSkipDelay:
 		r.isSkipped = true
 		return "after_rollback"
 	case isRolledBack:
 	case blocker.Reason == witness.BlockClock && s.getLedger(blocker.Ledger).clock.hasStepped &&
-		l.clock.step.offset == 0 && leader.GetStatus().OwnClockOffset > -maxFollowedStep: // Its time is not ahead.
+		l.clock.step.offset == 0 && hasNoFastTime:
 		return "with_slow_time"
 	case s.theft.hasValidatorKeys(s.getLedger(blocker.Ledger)) && blocker.Reason == witness.BlockStopped:
 		return "after_theft"

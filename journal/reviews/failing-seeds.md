@@ -23,3 +23,8 @@ At commit 50b57db seven of those seeds failed, and 16 more of 3,001 to 8,000. La
 | 7025, 7722 | Rebooted ledgers waited for a witness whose time was behind | The simulated operator follows the printed remedy |
 
 [changed-tests-rules-3.md](changed-tests-rules-3.md) has the review of these changes, and the exemptions that they amount to.
+
+## A skip with wrong clocks
+
+Seed 544 of 03c9deb3 failed `applied_before_final` and `block_time`. The simulated operator skipped both witnesses of a rebooted ledger whose clocks were 4 s ahead, so the ledger started from those clocks, as the manual says.
+Every printed remedy that skips a witness requires right clocks, and the operator's other skip checked that. The skip after a rollback now checks it too. No check was changed.

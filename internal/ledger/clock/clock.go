@@ -100,7 +100,9 @@ func New(env *eventloop.Loop, members *group.Group, config Config) *Clock {
 	}
 	if members.Self != nil {
 		c.own = &c.members[members.Self.Index]
-		c.own.ledger = config.SavedTime.toOffsetBounds(env.Elapsed())
+		if saved := config.SavedTime; saved != nil {
+			c.own.ledger, c.own.steps = saved.toOffsetBounds(env.Elapsed()), saved.Steps
+		}
 	}
 	return c
 }
@@ -115,6 +117,8 @@ type LeaderState struct {
 	IsCheckingTime bool
 	// TickCount is the number of the replica's heartbeat ticks.
 	TickCount uint64
+	// SumRecentSteps reads the sum of the log's ClockSteps that follow a block which may not be final.
+	SumRecentSteps func() ir.Duration
 }
 
 // pendingOffset is an extreme of a leader's time since startedAt.
@@ -279,7 +283,8 @@ func (c *Clock) startLeaderClock(leader *LeaderState, readLastStamp func() Stamp
 	// A step within the error of the first estimate corrects a measurement, not a clock.
 	c.limit.allowStep(maxStampOffset-minStampOffset, now)
 	if latest, _ := c.findKnownTime(c.stampOffset); !c.isKnown {
-		c.skipUnmeasuredTime(lastBlockTime, now)
+		c.inheritSteps(lastBlockTime, now)
+		c.skipUnmeasuredTime(leader, lastBlockTime, now)
 		c.lostTime = clampDuration(latest.low-c.stampOffset, 0, MaxValue) // No block stores it.
 	} else if latest.low-c.lostTime > c.stampOffset+MaxClockStep {
 		// No backward step explains that member's lead, so this replica's monotonic clock may have stopped.

@@ -9,17 +9,50 @@ import (
 )
 
 // TimeBounds contains the ledger's time, as durations since the Unix epoch.
-type TimeBounds struct{ Low, High time.Duration }
+type TimeBounds struct {
+	Low, High time.Duration
+	Steps     RecentSteps
+}
+
+// RecentSteps is what remains of the steps that a time includes. Whoever continues from that time needs it too.
+type RecentSteps struct {
+	// FinalityLag is how far the time that decides finality is behind. ReadLead is how far that of reads is ahead.
+	FinalityLag, ReadLead time.Duration
+	// SkippedSize is the sum of the steps after the block time SkippedFrom, which a later block must record.
+	SkippedFrom, SkippedSize time.Duration
+}
+
+func (c *Clock) getRecentSteps() RecentSteps {
+	return RecentSteps{
+		FinalityLag: c.ledgerOffset - c.offset, ReadLead: c.maxOffset - c.ledgerOffset,
+		SkippedFrom: c.skipped.from, SkippedSize: c.skipped.size,
+	}
+}
+
+// inheritSteps applies the RecentSteps of the members' times to a leader without an inherited time.
+func (c *Clock) inheritSteps(lastBlockTime ir.Time, now time.Duration) {
+	latest, _ := c.findKnownTime(ToValue(lastBlockTime) - now)
+	for _, m := range c.group.Members {
+		member := &c.members[m.Index]
+		if !member.ledger.isKnown {
+			continue
+		}
+		// No read needs more than the log's last block, however far an outdated time is ahead.
+		c.maxOffset = max(c.maxOffset, min(member.ledger.high+member.steps.ReadLead, c.getFinalityOffset(lastBlockTime, now)))
+		if member.ledger == latest {
+			c.offset = min(c.offset, latest.low-member.steps.FinalityLag)
+			c.skipped = skippedTime{from: member.steps.SkippedFrom, size: member.steps.SkippedSize}
+		}
+	}
+}
 
 // Advance returns the bounds after a monotonic clock, which may drift, has counted elapsed.
 func (b TimeBounds) Advance(elapsed time.Duration) TimeBounds {
-	return TimeBounds{Low: b.Low + elapsed - elapsed/DriftDivisor, High: b.High + elapsed + elapsed/DriftDivisor}
+	b.Low, b.High = b.Low+elapsed-elapsed/DriftDivisor, b.High+elapsed+elapsed/DriftDivisor
+	return b
 }
 
 func (b *TimeBounds) toOffsetBounds(now time.Duration) offsetBounds {
-	if b == nil {
-		return offsetBounds{}
-	}
 	return offsetBounds{low: b.Low - now, high: b.High - now, sampledAt: now, isKnown: true}
 }
 
@@ -102,12 +135,13 @@ func (c *Clock) findUnchangedClock(
 
 // skipUnmeasuredTime makes the time since the log's last block a step, unless a member's monotonic clock has
 // measured it. Wall clocks that were set forward look like a longer outage, so no challenge window may count it.
-func (c *Clock) skipUnmeasuredTime(lastBlockTime ir.Time, now time.Duration) {
+func (c *Clock) skipUnmeasuredTime(leader *LeaderState, lastBlockTime ir.Time, now time.Duration) {
 	lastBlockOffset := ToValue(lastBlockTime) - now
 	if latest, _ := c.findKnownTime(lastBlockOffset); lastBlockTime > 0 && !latest.isKnown {
 		c.skipped.addStep(c.stampOffset-lastBlockOffset, lastBlockTime, lastBlockTime)
-		// Nor may the finality of the log's blocks. applyPendingOffsets ends this after one finality delay.
-		c.offset = min(c.offset, lastBlockOffset)
+		// Nor may the finality of the log's blocks, which may also have steps between them. applyPendingOffsets ends
+		// this after one finality delay.
+		c.offset = min(c.offset, lastBlockOffset-leader.SumRecentSteps().Std())
 		// The clocks may be behind, and every block of the log may have been applied, so reads wait for all of them.
 		c.maxOffset = max(c.maxOffset, c.getFinalityOffset(lastBlockTime, now))
 	}

@@ -35,7 +35,7 @@ type Reading struct {
 	wall time.Duration
 	// A sender that knows the ledger's time and does not lead has it in [knownTime, knownTime+knownTimeError].
 	knownTime, knownTimeError time.Duration
-	// ledgerTime and the following fields are 0 unless the sender leads.
+	// ledgerTime and the following fields are 0 unless the sender leads. Those of RecentSteps also accompany knownTime.
 	ledgerTime time.Duration
 	// The sender's quorumClock has offset and nextOffset finalityLag and nextFinalityLag below
 	// ledgerOffset, and stampOffset and maxOffset stampLead and readLead above it. nextOffset started
@@ -53,6 +53,10 @@ func (c *Reading) listFields() [15]*time.Duration {
 		&c.finalityLag, &c.nextFinalityLag, &c.nextOffsetAge, &c.stampLead, &c.readLead, &c.gain,
 		&c.skipped.from, &c.skipped.size, &c.lostTime,
 	}
+}
+
+func (c *Reading) setSteps(steps RecentSteps) {
+	c.finalityLag, c.readLead, c.skipped = steps.FinalityLag, steps.ReadLead, skippedTime{from: steps.SkippedFrom, size: steps.SkippedSize}
 }
 
 // Append appends the encoding of c.
@@ -95,6 +99,7 @@ type memberClock struct {
 	wall, monotonic offsetBounds
 	// ledger is the ledger's time as the member knew it in its last frame with a knownTime, or Config.SavedTime.
 	ledger offsetBounds
+	steps  RecentSteps
 	// minSentAt is a lower bound of the local monotonic time at which the member sent its last frame.
 	minSentAt time.Duration
 	// leaderReading is the newest reading that the member sent as a leader.
@@ -116,6 +121,9 @@ func (c *memberClock) addReading(reading Reading, isEchoValid bool, now time.Dur
 		if reading.knownTime > 0 {
 			high := min(reading.knownTime+reading.knownTimeError, MaxValue) - minSentAt
 			c.ledger = offsetBounds{low: reading.knownTime - now, high: high, sampledAt: now, isKnown: true}
+			c.steps = RecentSteps{
+				FinalityLag: reading.finalityLag, ReadLead: reading.readLead, SkippedFrom: reading.skipped.from, SkippedSize: reading.skipped.size,
+			}
 		}
 	}
 	newest := &c.leaderReading
@@ -191,16 +199,17 @@ func (c *Clock) NewReading(peer *group.Member, isTimeChecked bool) Reading {
 	}
 	if c.isMedian {
 		reading.ledgerTime = reading.elapsed + c.ledgerOffset
-		reading.finalityLag = c.ledgerOffset - c.offset
 		reading.nextFinalityLag = c.ledgerOffset - c.nextOffset.value
 		reading.nextOffsetAge = reading.elapsed - c.nextOffset.startedAt
 		reading.stampLead = c.stampOffset - c.ledgerOffset
-		reading.readLead = c.maxOffset - c.ledgerOffset
-		reading.gain, reading.skipped, reading.lostTime = c.limit.gain, c.skipped, c.lostTime
+		reading.gain, reading.lostTime = c.limit.gain, c.lostTime
+		reading.setSteps(c.getRecentSteps())
 	} else if isTimeChecked {
 		reading.knownTime, reading.knownTimeError = reading.elapsed+c.ledgerOffset, c.stampOffset-c.ledgerOffset
+		reading.setSteps(c.getRecentSteps())
 	} else if saved := &c.own.ledger; saved.isKnown && !c.isKnown {
 		reading.knownTime, reading.knownTimeError = reading.elapsed+saved.low, saved.high-saved.low
+		reading.setSteps(c.own.steps)
 	}
 	return reading
 }

@@ -102,9 +102,10 @@ func (s *smallSteps) takeClockStep(step, now time.Duration) ir.Duration {
 	return recorded
 }
 
-// TakeClockStep returns the ClockStep of the block that a leader closes after one at lastBlockTime.
-func (c *Clock) TakeClockStep(lastBlockTime ir.Time) ir.Duration {
-	if step := c.GetClockStep(lastBlockTime); step > 0 || ToValue(lastBlockTime) > c.skipped.from {
+// TakeClockStep returns the ClockStep of the block that a leader closes after one at lastBlockTime. Small steps
+// need rules version 5: earlier rules add every recent step to each window that a later one falls into.
+func (c *Clock) TakeClockStep(lastBlockTime ir.Time, hasRulesV5 bool) ir.Duration {
+	if step := c.GetClockStep(lastBlockTime); step > 0 || !hasRulesV5 || ToValue(lastBlockTime) > c.skipped.from {
 		return step
 	}
 	return c.smallSteps.takeClockStep(c.skipped.size, c.env.Elapsed())

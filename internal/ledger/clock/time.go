@@ -28,7 +28,7 @@ func (c *Clock) GetMaxTime() time.Duration { return c.env.Elapsed() + c.maxOffse
 // GetTimeBounds returns the bounds of the ledger's current time.
 func (c *Clock) GetTimeBounds() TimeBounds {
 	now := c.env.Elapsed()
-	return TimeBounds{Low: now + c.ledgerOffset, High: now + c.stampOffset}
+	return TimeBounds{Low: now + c.ledgerOffset, High: now + c.stampOffset, Steps: c.getRecentSteps()}
 }
 
 // GetQuorumTime returns the time that decides finality.

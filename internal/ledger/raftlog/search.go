@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"crypto/sha256"
+	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -67,4 +68,21 @@ func (l *Log) ReadLastBlock(applied *Applied) (statemachine.Block, clock.Correct
 func (l *Log) ReadLastStamp(applied *Applied) clock.Stamp {
 	last, corrections := l.ReadLastBlock(applied)
 	return clock.Stamp{Time: last.Time, Corrections: corrections}
+}
+
+// SumRecentClockSteps returns the sum of the ClockSteps since the last block that was applied, or that was final when
+// the log's last block closed.
+func (l *Log) SumRecentClockSteps(applied *Applied, finalityDelay ir.Duration) (sum ir.Duration) {
+	var lastTime ir.Time
+	for index := l.GetLast().Index; index > applied.Index; index-- {
+		blocks, _, err := DecodeEntry(0, l.ReadEntry(index).GetData())
+		eventloop.CheckError(err)
+		for _, block := range slices.Backward(blocks) {
+			if lastTime = max(lastTime, block.Time); lastTime.Sub(block.Time)-sum >= finalityDelay {
+				return sum
+			}
+			sum += block.ClockStep
+		}
+	}
+	return sum
 }

@@ -29,7 +29,7 @@ func listIncidentBugs() []Mutation {
 				"isRetained && digest != header.Extension.PredecessorDigest")),
 		newMutation("clock_step_moves_block_time", sim.CheckBlockTime, followClockStep),
 		newMutation("clock_step_shortens_window", sim.CheckWindow, followClockStep, Edit{
-			Path: "internal/ledger/proposer.go", Old: "r.clock.TakeClockStep(p.lastBlockTime)", New: "0",
+			Path: "internal/ledger/proposer.go", Old: "r.clock.TakeClockStep(p.lastBlockTime, r.machine.HasRulesV5())", New: "0",
 		}),
 		newMutation("outage_counts_towards_window", sim.CheckForgedClaim, countOutage),
 		newMutation("unconfirmed_claim_stands", sim.CheckForgedClaim, Edit{

@@ -21,3 +21,5 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [Slews and small clock steps shortened finality delays and challenge windows](slews-and-small-steps-shorten-delays.md) | `TestSlewShortensNoDelayAndNoWindow` |
 | [A clock step at a takeover shortened a challenge window](step-at-a-takeover-shortens-a-window.md) | `TestClockStepsOnBothSidesOfAHandoverShortenNoWindow` |
 | [With a slow oscillator on the leader, followers applied blocks early, and a lease read was stale](slow-oscillator-of-a-leader-makes-followers-early.md) | `TestSlowOscillatorOfALeaderCausesNoEarlyBlockAndNoStaleRead` |
+| [A restart kept a clock step, and forgot what the step still implied](restart-forgets-recent-steps.md) |  |
+| [After one large clock step, each small one restarted every open window](small-steps-restart-open-windows.md) | `TestWindowEndsLaterOnlyByTheClockStepsThatItSpans` |
