@@ -4,7 +4,6 @@ import (
 	"strconv"
 	"testing"
 
-	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -109,7 +108,7 @@ func TestFenceOverflowRefusesNoChannelOfAnotherStream(t *testing.T) {
 	}
 }
 
-func TestKnownIssueFenceOverflowRefusesOtherChannels(t *testing.T) {
+func TestFenceOverflowRefusesNoOtherChannel(t *testing.T) {
 	t.Parallel()
 	f := newBudgetFixture(t, 1)
 	f.reviseLedger(alpha, func(ledger *registry.Ledger) { ledger.Limits.BacklogBytes = 256 << 10 })
@@ -125,7 +124,7 @@ func TestKnownIssueFenceOverflowRefusesOtherChannels(t *testing.T) {
 		return results[channelCount].Err
 	}
 	expectCode(t, sendAfterRefusals(64), "")
-	knownissue.Expect(t, sendAfterRefusals(100) != nil, "a message that fits is refused for other channels' refusals")
+	expectCode(t, sendAfterRefusals(100), "")
 }
 
 func TestOrderedSendInFlightDoesNotSkipOneThatARestoreRefused(t *testing.T) {

@@ -60,3 +60,8 @@ func SetWorkLimits(t *testing.T, clientLimit, timerLimit int) {
 	block.WorkLimits[block.WorkClients], block.WorkLimits[block.WorkTimers] = clientLimit, timerLimit
 	t.Cleanup(func() { block.WorkLimits = previous })
 }
+
+// GetResponseBytes returns what client has used of its share of stored responses.
+func (g *Gateway) GetResponseBytes(client string) uint64 {
+	return g.state.Shares.Responses.Used.Get(client)
+}

@@ -38,6 +38,8 @@ const (
 	PrefixBlockRequest        = 'T' // time: an application has requested a block at or after it
 	PrefixProducerIncarnation = 'I' // sender, producer: the incarnation in which it started, unless 0
 	PrefixCancellation        = 'C' // message: its stream's LastAttemptNumber when a client cancelled it
+	PrefixFence               = 'f' // sender, producer, channel: a fence that does not fit in the producer's record
+	PrefixFenceList           = 'F' // sender, producer, sequence: the channels of that transaction's such fences
 )
 
 // AppendOrdered appends value so that byte order is numeric order.

@@ -9,11 +9,13 @@ import (
 )
 
 // A producer's first maxChannelFences fences each cover a channel, and the next maxStreamFences each a stream. One
-// more fence covers all of its channels, and one with linkShareFenceCode all of its sends.
+// more fence covers all of its channels, and one with linkShareFenceCode all of its sends. From rules version 5 on, only
+// fences with that code cover more than a channel: see transactionFences.
 const (
 	maxChannelFences = 64
 	maxStreamFences  = 64
-	maxFences        = maxChannelFences + maxStreamFences + 2
+	// maxFences includes the entry with overflowMarkerCode.
+	maxFences = maxChannelFences + maxStreamFences + 3
 )
 
 // linkShareFenceCode marks the fence of a refusal by a link's share. It covers the whole stream, including unordered
@@ -66,29 +68,33 @@ func (f *channelFences) checkOperation(operation ir.Operation, sequence uint64) 
 		case fence.code == linkShareFenceCode:
 			return errLinkShareFence
 		case send.Ordered:
-			if fence.code == permanentFenceCode {
-				fence.code, fence.sequence = ir.CodePaused, sequence
-			}
-			return ir.Errorf(fence.code,
-				ir.NotRunPrefix+"an earlier ordered message was refused; send that one again first")
+			return fence.refuseOrderedSend(sequence)
 		}
 	}
 	return nil
 }
 
-// recordRefusal adds a fence if operation, of the transaction with sequence, is an ordered send, or if a link's
-// share refused it.
-func (f *channelFences) recordRefusal(operation ir.Operation, sequence uint64, refusal *ir.Error) {
-	send, isSend := operation.(*ir.Send)
-	if !isSend || !send.Ordered && !refusal.IsLinkShareRefusal() {
-		return
+// refuseOrderedSend returns the refusal of a send that f covers, of the transaction with sequence.
+func (f *channelFence) refuseOrderedSend(sequence uint64) *ir.Error {
+	if f.code == permanentFenceCode {
+		f.code, f.sequence = ir.CodePaused, sequence
 	}
+	return ir.Errorf(f.code, ir.NotRunPrefix+"an earlier ordered message was refused; send that one again first")
+}
+
+// newFence returns the fence, without its channel, of a refusal in the transaction with sequence.
+func newFence(sequence uint64, refusal *ir.Error) channelFence {
 	fence := channelFence{sequence: sequence, code: refusal.Code}
 	if refusal.IsLinkShareRefusal() {
 		fence.code = linkShareFenceCode
 	} else if !refusal.StopsOrderedChannel() {
 		fence.code = permanentFenceCode
 	}
+	return fence
+}
+
+// addFence adds fence for the channel of send, or for more if f is full.
+func (f *channelFences) addFence(fence channelFence, send *ir.Send) {
 	if len(*f) < maxChannelFences && fence.code != linkShareFenceCode {
 		fence.channel = encodeFencedChannel(send)
 	} else if len(*f) < maxChannelFences+maxStreamFences {

@@ -19,7 +19,7 @@ type RunOperation func(index int) ir.OperationResult
 // applyOperations runs operations in order until their results exceed ir.ResponseBudget, or their work
 // reaches maxTransactionWork. The results are valid until its next call.
 func (t *Table) applyOperations(
-	transaction *ir.ClientTransaction, run RunOperation, fences *channelFences,
+	transaction *ir.ClientTransaction, run RunOperation, fences *transactionFences,
 ) []ir.OperationResult {
 	operations := transaction.Operations
 	t.results.Reset()
@@ -28,7 +28,7 @@ func (t *Table) applyOperations(
 	t.block.Work.TransactionLimit = t.block.Work.GetUsed() + maxTransactionWork
 	for index, operation := range operations {
 		result := &results[index]
-		switch result.Err = fences.checkOperation(operation, transaction.Sequence); {
+		switch result.Err = fences.checkOperation(operation); {
 		case result.Err != nil:
 			t.block.Work.AddWork(operationWork)
 			continue
@@ -43,7 +43,7 @@ func (t *Table) applyOperations(
 		}
 		fencesEveryRefusal := t.block.HasRulesV4() && !transaction.ContinuesAfterRefusal
 		if result.Err != nil && (fencesEveryRefusal || t.block.HasRulesV3() && result.Err.StopsOrderedChannel()) {
-			fences.recordRefusal(operation, transaction.Sequence, result.Err)
+			fences.recordRefusal(operation, result.Err)
 		}
 	}
 	return results

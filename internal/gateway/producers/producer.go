@@ -29,6 +29,8 @@ type producer struct {
 	isKnown, isShared bool
 	// A fence lasts until a transaction acknowledges its sequence.
 	fences channelFences
+	// lastOverflowSequence is that of the last transaction with overflow fences. It may be 0 once that is released.
+	lastOverflowSequence uint64
 	// keyResponse is set if the record is that of a keyed send. It is the value that storeResponse would store.
 	keyResponse []byte
 }
@@ -55,6 +57,9 @@ func (t *Table) loadProducer(key []byte, transaction *ir.ClientTransaction) prod
 		if p.isShared = reader.Remaining() > 0; p.isShared {
 			p.responseBytes = reader.Uint()
 			p.fences = readChannelFences(reader)
+			if len(p.fences) > 0 && p.fences[0].code == overflowMarkerCode {
+				p.lastOverflowSequence, p.fences = p.fences[0].sequence, p.fences[1:]
+			}
 		}
 		persist.CheckStored(reader.Finish())
 	}
@@ -64,7 +69,10 @@ func (t *Table) loadProducer(key []byte, transaction *ir.ClientTransaction) prod
 func (t *Table) saveProducer(p *producer) {
 	value := persist.EncodeFields(p.last, p.acknowledged, p.expiresAt)
 	if p.isShared {
-		value = appendChannelFences(wire.AppendUint(value, p.responseBytes), p.fences)
+		if value = wire.AppendUint(value, p.responseBytes); p.lastOverflowSequence > p.acknowledged {
+			value = appendChannelFences(value, channelFences{{sequence: p.lastOverflowSequence, code: overflowMarkerCode}})
+		}
+		value = appendChannelFences(value, p.fences)
 	}
 	t.block.Store.Set(persist.AddPrefix(persist.PrefixProducer, p.key), value)
 }
@@ -116,7 +124,8 @@ func (t *Table) applyClientTransaction(
 		return nil, err
 	}
 	p.fences.removeAcknowledged(transaction.Acknowledged)
-	response := ir.Response{Results: t.applyOperations(transaction, run, &p.fences)}
+	fences := transactionFences{block: t.block, producer: &p, transaction: transaction}
+	response := ir.Response{Results: t.applyOperations(transaction, run, &fences)}
 	if err := findUnstoredRefusal(transaction, response.Results); err != nil && !p.isKnown {
 		return nil, err
 	}
@@ -129,6 +138,7 @@ func (t *Table) applyClientTransaction(
 	p.expiresAt = max(p.expiresAt, uint64(transaction.ValidUntil.Add(ir.ProducerRetention)))
 	hasRefusal := slices.ContainsFunc(response.Results, func(r ir.OperationResult) bool { return r.Err != nil })
 	t.storeResponse(&p, operationsHash, encoded, hasRefusal)
+	t.storeOverflowFences(&p, fences.changed)
 	t.saveProducer(&p)
 	if !p.isKnown {
 		t.registerProducer(&p)

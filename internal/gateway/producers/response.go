@@ -92,6 +92,7 @@ func (t *Table) releaseResponses(p *producer, through uint64) {
 			return
 		}
 		p.acknowledged++
+		t.releaseOverflowFences(p, p.acknowledged)
 		key := getResponseKey(p.key, p.acknowledged)
 		t.block.Work.AddWork(block.KeyWork)
 		if p.responseBytes > 0 {

@@ -12,9 +12,17 @@
 
 **Limits.** A stream's fence also refuses that stream's other channels, even a message that would fit. With over 64 further refused streams in flight, healthy streams are still refused.
 
-A record of bounded size cannot tell every set of refused channels from every other, and an error in the other direction would leave a gap. Exact fences need a key each,
-with a share and a budgeted release, for up to 16,384 transactions of 4,096 sends. That was not tried. The refusal is reported, has no effect, and keeps the order.
-
-**Tests.** `TestFenceOverflowRefusesNoChannelOfAnotherStream`; `TestKnownIssueFenceOverflowRefusesOtherChannels`, which is expected to fail.
+**Test.** `TestFenceOverflowRefusesNoChannelOfAnotherStream`.
 
 **Cost.** A producer's record has up to 129 fences instead of 65.
+
+## Exact fences, under rules version 5
+
+A record of bounded size cannot tell every set of refused channels from every other, and an error in the other direction would leave a gap. A larger record only moves the limit, and every transaction rewrites it.
+
+**Fix.** A channel's fence after the 64th has a key of its own. The transaction that made it stores the list of those channels, which counts in its client's share of responses and is released with its response, within the same budget.
+The record names the last such transaction, so a producer without one reads no further key.
+
+**Tests.** `TestFenceOverflowRefusesNoOtherChannel`, and `TestFencesOfManyChannelsAreExactAndReleased`, which compares seeded transactions with a model.
+
+**Cost.** Until that transaction is acknowledged, each ordered send of its producer reads one more key. Refusals by a link's share still cover all sends of a producer after 128 fences; only a producer that repeats them gets those.
