@@ -27,7 +27,7 @@ const (
 
 // errSlowLeader is for a leader that refuses nothing, and slows its stream down instead.
 var errSlowLeader = ir.Errorf(ir.CodeOverloaded, "the ledger's leader takes transactions more slowly than they are sent, "+
-	"and messages wait more than %s for it; retry later", maxAnswerDelay)
+	"and a new message would wait more than %s for it; retry later", maxBacklogDuration)
 
 // pace is a producer's rate towards one queue, after a refusal with a RetryRate.
 type pace struct {
@@ -163,21 +163,20 @@ func (p *Producer) checkOverload(destination ir.LedgerID) *ir.Error {
 			return active.refusal
 		}
 	}
-	if w.lastOverload != nil && now.Sub(w.overloadAt) < overloadMemory && p.isOldestOverdue(destination) {
-		return w.lastOverload
+	cause := errSlowLeader
+	if w.lastOverload != nil && now.Sub(w.overloadAt) < overloadMemory {
+		if cause = w.lastOverload; p.isOldestOverdue(now) {
+			return cause
+		}
 	}
-	if queued := p.queue.openQueue(destination).operations; !p.busySince.IsZero() && len(queued) > 0 &&
-		now.Sub(getLaterTime(p.busySince, queued[0].acceptedAt)) > maxAnswerDelay {
-		return errSlowLeader
+	if p.isBacklogFull(destination, now) {
+		return cause
 	}
 	return nil
 }
 
-// isOldestOverdue reports whether the oldest transaction, or the oldest queued send to destination, has waited
-// maxAnswerDelay beyond the finality delay.
-func (p *Producer) isOldestOverdue(destination ir.LedgerID) bool {
-	timeout := p.client.Registry().GetLedger(p.ledger).FinalityDelay.Std() + maxAnswerDelay
-	queued, transactions := p.queue.openQueue(destination).operations, p.window.transactions
-	return len(queued) > 0 && time.Since(queued[0].acceptedAt) > timeout ||
-		len(transactions) > 0 && time.Since(transactions[0].createdAt) > timeout
+// isOldestOverdue reports whether the oldest transaction has waited maxAnswerDelay beyond the finality delay.
+func (p *Producer) isOldestOverdue(now time.Time) bool {
+	timeout, transactions := p.client.Registry().GetLedger(p.ledger).FinalityDelay.Std()+maxAnswerDelay, p.window.transactions
+	return len(transactions) > 0 && now.Sub(transactions[0].createdAt) > timeout
 }

@@ -101,6 +101,10 @@ type Producer struct {
 	window window
 	// lastTag numbers the transmissions of all sessions.
 	lastTag uint64
+	// processedTag is the last of them that a leader is known to have admitted or refused.
+	processedTag uint64
+	// blockedAt is the last time at which the stream had blocked the transmitter for minBlockedDuration.
+	blockedAt time.Time
 	// busySince is when the transmitter last had to wait for anything but its stream, or zero while it does.
 	busySince time.Time
 	// ledgerScope is from the last heartbeat. It is set from rules version 4 on.

@@ -27,6 +27,7 @@ type destinationQueue struct {
 	// dueAt is when the limits of destination allow its next operations, or zero until that is known. The transactions of
 	// other destinations do not postpone it, because two limits might otherwise never be due together.
 	dueAt time.Time
+	meter admissionMeter
 }
 
 func getDestination(value ir.Operation) ir.LedgerID {
@@ -57,6 +58,7 @@ func (q *sendQueue) addToTotals(owner *destinationQueue, changed *operation, sig
 func (q *sendQueue) pushOperation(added *operation) (isFirst bool) {
 	owner := q.openQueue(getDestination(added.value))
 	q.lastIndex++
+	owner.meter.acceptedCount++
 	added.queueIndex, owner.operations = q.lastIndex, append(owner.operations, added)
 	q.addToTotals(owner, added, 1)
 	return len(owner.operations) == 1

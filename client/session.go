@@ -190,6 +190,7 @@ func (p *Producer) handleResponse(s *session, response *hopgatev1.SubmitStreamRe
 		p.mutex.Lock()
 		s.batches.recordTick(decodeTick(response))
 		p.window.paces.tickInterval = s.batches.tick.interval
+		p.recordAdmissions(response.ProcessedTag, time.Now())
 		p.mutex.Unlock()
 		p.client.observeRevision(p.ledger, response.Revision)
 		p.client.startPoll(p.ledger)

@@ -52,6 +52,9 @@ func (p *Producer) takeBatch(limits batchLimits, now time.Time) *transaction {
 	for index, taken := range batch.operations {
 		batch.Operations[index] = taken.value
 	}
+	if p.options.RefuseWhenOverloaded {
+		batch.backlogs = groupBacklogs(batch.operations)
+	}
 	p.dateTransaction(&batch.ClientTransaction, now)
 	p.signalChange()
 	return batch
@@ -78,6 +81,9 @@ func (p *Producer) selectTransmission(ctx context.Context, s *session) (*transac
 	p.failQueuedOperations()
 	if delay := max(w.resumeAt.Sub(now), w.scopedResumeAt.Sub(now)); delay > 0 {
 		return nil, 0, delay
+	}
+	if s.awaitsSequenceGaps(w, now) {
+		return nil, 0, minResendDelay
 	}
 	if p.recordResendProgress(); p.hasNoProgressFor(p.options.StallTimeout) {
 		return nil, 0, minResendDelay // The session is about to end, which would give a transmission an unknown fate.
@@ -114,6 +120,20 @@ func (p *Producer) selectTransmission(ctx context.Context, s *session) (*transac
 	selected.transmittedAt = now
 	selected.tag, s.unanswered[p.lastTag] = p.lastTag, selected
 	return selected, p.lastTag, 0
+}
+
+// awaitsSequenceGaps reports whether the stream still has transmissions behind one that was refused for load. The leader
+// refuses those too. Their repeats would wait behind them, and could then never be divided or merged.
+func (s *session) awaitsSequenceGaps(w *window, now time.Time) bool {
+	if w.next == len(w.transactions) || w.transactions[w.next].Sequence != w.overloadSequence || now.Sub(w.overloadAt) >= maxAnswerDelay {
+		return false
+	}
+	for _, transmitted := range s.unanswered {
+		if transmitted.Sequence > w.overloadSequence {
+			return true
+		}
+	}
+	return false
 }
 
 // transmit writes transactions to the session's stream until ctx ends or a write fails. The

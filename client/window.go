@@ -26,6 +26,8 @@ type transaction struct {
 	tag uint64
 	// transmittedAt is the time of the latest transmission, and createdAt that of push.
 	transmittedAt, createdAt time.Time
+	// backlogs describes the operations to each destination, with RefuseWhenOverloaded.
+	backlogs map[ir.LedgerID]backlog
 	// unrefusedCount counts the transmissions that the ledger may have applied.
 	unrefusedCount int
 	// results is the ledger's final answer, and refusal its refusal of the whole transaction.

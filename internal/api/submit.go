@@ -234,6 +234,8 @@ type answerQueue struct {
 	posted *semaphore.Weighted
 	// waitingCount is their number.
 	waitingCount atomic.Int64
+	// processedTag is that of the last transaction that has left them.
+	processedTag atomic.Uint64
 	// unansweredCount is the number of acquired units of unsent.
 	unansweredCount atomic.Int64
 	// outlastsLeadership is that of the last request.
@@ -340,6 +342,7 @@ func (s *server) sendLeaderHeartbeat(ctx context.Context, stream *submitStream, 
 		s.waitForElection(ctx)
 		return s.sendLeaderHeartbeat(ctx, stream, queue, false)
 	}
+	processedTag := queue.processedTag.Load() // Before the flush, which then has the refusals up to it.
 	if flushErr := queue.flush(stream); flushErr != nil {
 		return flushErr
 	}
@@ -348,7 +351,7 @@ func (s *server) sendLeaderHeartbeat(ctx context.Context, stream *submitStream, 
 	} else if err != nil {
 		return toRedirectingError(err, answer.leader)
 	}
-	heartbeat := &hopgatev1.SubmitStreamResponse{Revision: answer.registry.Revision(), TimeMs: uint64(answer.time)}
+	heartbeat := &hopgatev1.SubmitStreamResponse{Revision: answer.registry.Revision(), TimeMs: uint64(answer.time), ProcessedTag: &processedTag}
 	heartbeat.Incarnation, heartbeat.RulesVersion = s.getIncarnationAndRules(answer.registry)
 	return stream.Send(answer.tick.addTo(heartbeat))
 }
@@ -409,6 +412,7 @@ func (s *server) receiveTransaction(ctx context.Context, stream *submitStream, q
 	s.scheduler.enqueue(&c.writes, func() {
 		defer queue.posted.Release(size)
 		defer c.memory.release(bodyBytes)
+		defer queue.processedTag.Store(tag)
 		if hasBacklog := queue.waitingCount.Add(-1) > 0; hasBacklog && refusal == nil && time.Since(receivedAt) > maxSubmissionWait {
 			refusal = errLateSubmission
 		}

@@ -246,7 +246,10 @@ type SubmitStreamResponse struct {
 	TickWaitUs     uint32 `protobuf:"varint,8,opt,name=tick_wait_us,json=tickWaitUs,proto3" json:"tick_wait_us,omitempty"`
 	TickIntervalUs uint32 `protobuf:"varint,9,opt,name=tick_interval_us,json=tickIntervalUs,proto3" json:"tick_interval_us,omitempty"`
 	// The time of that tick, on a monotonic clock whose origin is constant during a stream.
-	TickTimeUs    uint64 `protobuf:"varint,10,opt,name=tick_time_us,json=tickTimeUs,proto3" json:"tick_time_us,omitempty"`
+	TickTimeUs uint64 `protobuf:"varint,10,opt,name=tick_time_us,json=tickTimeUs,proto3" json:"tick_time_us,omitempty"`
+	// In a heartbeat: the tag of the stream's last transaction that no longer waits for the leader's admission, or 0.
+	// An answer follows only after the finality delay. Releases up to 54749450 omit it.
+	ProcessedTag  *uint64 `protobuf:"varint,11,opt,name=processed_tag,json=processedTag,proto3,oneof" json:"processed_tag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -347,6 +350,13 @@ func (x *SubmitStreamResponse) GetTickIntervalUs() uint32 {
 func (x *SubmitStreamResponse) GetTickTimeUs() uint64 {
 	if x != nil {
 		return x.TickTimeUs
+	}
+	return 0
+}
+
+func (x *SubmitStreamResponse) GetProcessedTag() uint64 {
+	if x != nil && x.ProcessedTag != nil {
+		return *x.ProcessedTag
 	}
 	return 0
 }
@@ -4119,7 +4129,7 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\x13SubmitStreamRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12 \n" +
 	"\vtransaction\x18\x02 \x01(\fR\vtransaction\x12/\n" +
-	"\x13outlasts_leadership\x18\x03 \x01(\bR\x12outlastsLeadership\"\xd7\x02\n" +
+	"\x13outlasts_leadership\x18\x03 \x01(\bR\x12outlastsLeadership\"\x93\x03\n" +
 	"\x14SubmitStreamResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x1a\n" +
 	"\bresponse\x18\x02 \x01(\fR\bresponse\x12'\n" +
@@ -4133,7 +4143,9 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\x10tick_interval_us\x18\t \x01(\rR\x0etickIntervalUs\x12 \n" +
 	"\ftick_time_us\x18\n" +
 	" \x01(\x04R\n" +
-	"tickTimeUs\"(\n" +
+	"tickTimeUs\x12(\n" +
+	"\rprocessed_tag\x18\v \x01(\x04H\x00R\fprocessedTag\x88\x01\x01B\x10\n" +
+	"\x0e_processed_tag\"(\n" +
 	"\x16GetSourceStatusRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"K\n" +
 	"\x17GetSourceStatusResponse\x120\n" +
@@ -4659,6 +4671,7 @@ func file_hopgate_v1_ledger_proto_init() {
 		return
 	}
 	file_hopgate_v1_types_proto_init()
+	file_hopgate_v1_ledger_proto_msgTypes[3].OneofWrappers = []any{}
 	file_hopgate_v1_ledger_proto_msgTypes[42].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
