@@ -336,7 +336,7 @@ func TestRestartedStandbyTakesOverWithinAWindow(t *testing.T) {
 }
 
 // A saturated leader serves its connections in turns, so either relayer is first by chance.
-func TestKnownIssueBothRelayersDeliverForASaturatedLedger(t *testing.T) {
+func TestOneRelayerDeliversForASaturatedLedger(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, committee.Name, 0)
 	relayers, leader := f.profile.GetRelayers(), f.GetLeader(source)
@@ -354,6 +354,7 @@ func TestKnownIssueBothRelayersDeliverForASaturatedLedger(t *testing.T) {
 	}
 	alternateDelays(0)
 	f.measureRelay(6 * time.Second)
-	ratio := f.measureRelay(20 * time.Second).submissionRatio
-	knownissue.Expect(t, ratio > 1.2, fmt.Sprintf("the relayers submit each batch %.2f times", ratio))
+	if ratio := f.measureRelay(20 * time.Second).submissionRatio; ratio > 1.2 {
+		t.Errorf("the relayers submit each batch %.2f times, expected at most 1.2", ratio)
+	}
 }

@@ -19,6 +19,8 @@ const (
 	stallTimeout, lagTimeout = 900 * time.Millisecond, 4500 * time.Millisecond
 	// returnScore is the score with which a primary starts to race again.
 	returnScore = 8
+	// maxDelayedScore bounds what earlier races count for a standby that is late itself.
+	maxDelayedScore = 2
 	// standbyHandicap delays a standby's batches for handicapPeriod after a race, so that an equally fast primary wins.
 	standbyHandicap, handicapPeriod = 40 * time.Millisecond, time.Second
 	// noticeInterval is the least time between a primary's notices of a race for one link.
@@ -140,20 +142,33 @@ func (l *link) scoreRaces(head uint64, polled poll) (shouldYield bool) {
 		l.sender.listOutboxes()
 	}
 	isLastLost = isLastLost && (!l.isTentative || head >= l.lateEnd)
-	// While the receiver bounds the link, each relayer wins about half of the races, and the second only adds load.
-	switch remaining := l.entries[min(head-l.base, uint64(len(l.entries))):]; {
+	// While a ledger bounds the link, each relayer wins about half of the races, and the second only adds load.
+	switch {
 	case l.backoff > 0:
 		return l.rank > 0 && lossCount > 0
-	case l.rank > 0 && len(remaining) > 0 && remaining[0].isReady && l.host.Env.Elapsed()-remaining[0].readyAt > agent.LateThreshold:
+	case l.rank > 0 && l.isDelayed(head):
+		l.race.Score = min(l.race.Score, maxDelayedScore)
 		return l.race.AddScore(winCount-agent.RaceWeight*lossCount, isLastLost)
 	default:
 		return l.race.AddScore(agent.RaceWeight*winCount-lossCount, isLastLost)
 	}
 }
 
+// isDelayed reports whether this relayer is late too: a leader answers it slowly, or the batch head has waited here.
+func (l *link) isDelayed(head uint64) bool {
+	remaining := l.entries[min(head-l.base, uint64(len(l.entries))):]
+	return l.getLedgerDelay() > 2*agent.LateThreshold ||
+		len(remaining) > 0 && remaining[0].isReady && l.host.Env.Elapsed()-remaining[0].readyAt > agent.LateThreshold
+}
+
+// getLedgerDelay returns the sum of the last two round trips to each of the link's leaders.
+func (l *link) getLedgerDelay() time.Duration {
+	return l.sender.listingDurations.GetSum() + l.receiver.pollDurations.GetSum()
+}
+
 // updateLateness follows the answer to polled, by which the receiver has admitted advancedCount further batches.
 func (l *link) updateLateness(advancedCount uint64, polled poll) {
-	threshold := agent.LateThreshold + l.sender.listingDurations.GetSum() + l.receiver.pollDurations.GetSum()
+	threshold := agent.LateThreshold + l.getLedgerDelay()
 	l.race.RecordPoll(l.countLateBatches(polled.sentAt-threshold), int(min(advancedCount, math.MaxInt32)))
 	if l.isLatenessExpected {
 		l.race.Tolerate(l.countLateBatches(polled.sentAt))

@@ -86,10 +86,7 @@ In the first two seconds of a load its p99 was 88 to 108 ms, probably for handsh
 
 ## Limits
 
-- **Under an overload of the CPU either relayer is first by chance,** without a refusal. At 70,000 messages/s on 16 × 2, both were active on some links of a hub for 20 to 50 s at a time (`TestKnownIssueBothRelayersDeliverForASaturatedLedger`).
-  With [one change](../../experiments/delayed-standby/change.patch), a standby whose own requests are slow needs two thirds of the races and has no credit for earlier ones. That test then has 1.01 submissions per batch instead of 1.72.
-  It is not applied, because it changes the schedule of the simulator's seed 12, which then fails `needless_expiry` in the retries of an ordered channel. With an early quota of 1,536 bytes, the source resends the channel's
-  oldest messages over a path of 3 s and later ones over a path of 0.4 s. Each round decides a few, and one message is dropped eight times and expires. That bug needs its own fix first.
+- **Under an overload of the CPU either relayer is first by chance,** without a refusal. At 70,000 messages/s on 16 × 2, both were active on some links of a hub for 20 to 50 s at a time. That is [fixed](../bugs/limits/both-relayers-deliver-for-a-saturated-ledger.md).
 - A standby proposer gets checkpoints up to 400 ms late, so it finds stalls shorter than 500 ms only by chance (`TestKnownIssueStandbyProposerMissesShortStalls`; five of eight patterns of stalls were not found in 24 s). An audit after each such write would cost a hub about 1% more packets; it was not built.
 - A link with a window is late from 200 ms after it, by an estimate. Late claims, and windows that an outage has extended, therefore cause futile takeovers, within their budget.
 - A primary that resumes after a pause submits the publications that it finds, up to its window of 128, before a poll stops it.

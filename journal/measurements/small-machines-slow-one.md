@@ -109,7 +109,7 @@ The generator of the first run had about 50% of stolen time and a lag of 221 ms,
 | 01ef8dbb, the last with the old limiter, without races | 4 | 100 | 39,700 | 0.9; 25 | 100 |
 | c537869c: the new limiter, without the bound on the probe of `cpu` | 1 | 150 | 38,000 | 2.3; 34 | 113 |
 | **6375609b:** that bound, the bound on batches, and fewer moves among full machines | 1 | 150 | 44,900 | 0.9; 22.7 | 43 |
-| 702a6d2a with `experiments/delayed-standby` | 1 | 100 | 47,600 | 1.1; 18.3 | 19 |
+| 702a6d2a with [the rule for a delayed standby](../bugs/limits/both-relayers-deliver-for-a-saturated-ledger.md) | 1 | 100 | 47,600 | 1.1; 18.3 | 19 |
 | That without races | 2 | 100 | 43,400 | 0.9; 31 | 48 |
 | That without the bound on batches too | 3 | 100 | 50,700 | 0.6; 17.9 | 13 |
 | f7822c38 with `experiments/overloaded-hub`: a hub does not move to a machine that it would fill | 4 | 60 | 57,300 | 0.6; 51 | 82 |
