@@ -8,7 +8,6 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/actor"
 	"github.com/fallowmere/hopgate/internal/health"
-	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/probe"
 	"github.com/fallowmere/hopgate/internal/testnet"
 )
@@ -26,7 +25,7 @@ func (*idleReplica) Send(string, []byte)      {}
 func (*idleReplica) Receive(string, []byte)   {}
 
 // The relayer's frames keep arriving, and its answers to the pings wait behind them.
-func TestKnownIssueFullLinkIsReportedAsAPartition(t *testing.T) {
+func TestFullLinkIsNotReportedAsAPartition(t *testing.T) {
 	const relayer, frameInterval = "relayer-1", 100 * time.Millisecond
 	replica := &idleReplica{elapsed: time.Hour}
 	monitor, startedAt := probe.NewMonitor(replica), replica.elapsed
@@ -41,5 +40,7 @@ func TestKnownIssueFullLinkIsReportedAsAPartition(t *testing.T) {
 	isCutOff := slices.ContainsFunc(health.Diagnose(*o.Observation), func(finding health.Finding) bool {
 		return strings.Contains(finding.Reason, "is cut off from")
 	})
-	knownissue.Expect(t, isCutOff, "health says that a relayer is cut off from a replica that receives its frames")
+	if isCutOff {
+		t.Error("health says that a relayer is cut off from a replica that receives its frames")
+	}
 }

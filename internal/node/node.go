@@ -260,7 +260,11 @@ func (n *node) startTransport(create func(actor.Environment) actor.Actor, onPart
 	blocked := n.loadFaults()
 	n.reports = &reporter{node: n}
 	n.runtime, err = transport.Start(transport.Config{
-		ServeClient: n.reports.serveReport, OnPartialFrame: onPartialFrame,
+		OnPartialFrame: func(from string) {
+			n.reports.monitor.RecordArrival(from)
+			onPartialFrame(from)
+		},
+		ServeClient: n.reports.serveReport,
 		ServeStatus: n.reports.serveStatus, StatusProtocol: probe.StatusProtocol,
 		Name: n.Name, ListenAddress: netdir.GetListenAddress(n.process.Address),
 		Credentials: n.credentials, Resolve: n.resolvePeer, GetGeneration: n.getGeneration, Logger: n.logger,

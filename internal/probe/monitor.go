@@ -34,7 +34,7 @@ type Monitor struct {
 }
 
 // peerTimes are monotonic times. usedUntil and nextPingAt start in the past.
-type peerTimes struct{ usedUntil, nextPingAt, answeredAt time.Duration }
+type peerTimes struct{ usedUntil, nextPingAt, receivedAt time.Duration }
 
 type refusalKey struct {
 	submitter Submitter
@@ -105,12 +105,12 @@ func (m *Monitor) ListRefusals() (bursts []RefusalBurst) {
 	return bursts
 }
 
-// PingPeers pings the peers in use that pass canAnswer and have not answered after the monotonic time since.
+// PingPeers pings the peers in use that pass canAnswer and from which nothing has arrived after the monotonic time since.
 // It returns their sorted names.
 func (m *Monitor) PingPeers(since time.Duration, canAnswer func(name string) bool) (silent []string) {
 	now := m.Elapsed()
 	for name, peer := range m.peers {
-		if peer.usedUntil > since && peer.answeredAt <= since && name != m.Name() && canAnswer(name) {
+		if peer.usedUntil > since && peer.receivedAt <= since && name != m.Name() && canAnswer(name) {
 			silent = append(silent, name)
 		}
 	}
@@ -124,6 +124,14 @@ func (m *Monitor) PingPeers(since time.Duration, canAnswer func(name string) boo
 	return silent
 }
 
+// RecordArrival notes that a frame of from, or a part of one, has arrived. On a full link an answer to a ping waits behind
+// other frames. A cut in the other direction shows at from, which then receives nothing.
+func (m *Monitor) RecordArrival(from string) {
+	if peer := m.peers[from]; peer != nil {
+		peer.receivedAt = m.Elapsed()
+	}
+}
+
 // WrapActor returns an actor that handles the ping frames and passes all else to inner.
 func (m *Monitor) WrapActor(inner actor.Actor) actor.Actor {
 	return pingHandler{Actor: inner, monitor: m}
@@ -135,14 +143,10 @@ type pingHandler struct {
 }
 
 func (h pingHandler) Receive(from string, frame []byte) {
-	switch {
+	switch h.monitor.RecordArrival(from); {
 	case bytes.Equal(frame, pingFrame):
 		h.monitor.Environment.Send(from, pongFrame)
-	case bytes.Equal(frame, pongFrame):
-		if peer := h.monitor.peers[from]; peer != nil {
-			peer.answeredAt = h.monitor.Elapsed()
-		}
-	default:
+	case !bytes.Equal(frame, pongFrame):
 		h.Actor.Receive(from, frame)
 	}
 }

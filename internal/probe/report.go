@@ -22,7 +22,7 @@ type Report struct {
 	ReceivedAt time.Time     `json:"received_at"`
 	SentAt     time.Time     `json:"sent_at"`
 	Uptime     time.Duration `json:"uptime_ns"`
-	// SilentPeers lists the peers in use that did not answer a ping within PingTimeout.
+	// SilentPeers lists the peers in use from which nothing arrived within PingTimeout of a ping.
 	SilentPeers []string `json:"silent_peers,omitempty"`
 	// Refusals has the latest burst of each submitter and code.
 	Refusals     []RefusalBurst `json:"refusals,omitempty"`

@@ -16,4 +16,4 @@ Each new row is one run, with no expiry. The confirmation is a `clientwire.Delay
 
 **Test.** `TestRelayerOnASlowLinkUploadsLargeBatchesOnce`: 3.6 times the payloads without the confirmation. Its model of the link now also reports a frame's parts, as the transport does.
 
-**Still open.** While the links are full, `health` says that the relayers are cut off from the replicas (`TestKnownIssueFullLinkIsReportedAsAPartition`).
+While the links were full, `health` also [reported a partition](../health/full-link-is-reported-as-a-partition.md).
