@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -82,9 +83,15 @@ const channelPageLength = 1000
 // CompleteChannels appends the stalled and closed channels that overview lacks. After an error, overview has those
 // that were read.
 func (c *Client) CompleteChannels(ctx context.Context, overview *Overview) error {
+	return c.AppendChannels(ctx, overview, math.MaxInt)
+}
+
+// AppendChannels is CompleteChannels, but ends with the page that brings the closed channels to maxClosedCount. They
+// follow the stalled ones. The NextChannelToken of overview is then set if there are more.
+func (c *Client) AppendChannels(ctx context.Context, overview *Overview, maxClosedCount int) error {
 	// A replica without ListChannels truncates its overview and sets no token, so a full page is read again.
 	mayLackToken := max(len(overview.GetStalledChannels()), len(overview.GetClosedChannels())) >= channelPageLength
-	for ; mayLackToken || len(overview.GetNextChannelToken()) > 0; mayLackToken = false {
+	for ; mayLackToken || len(overview.GetNextChannelToken()) > 0 && len(overview.ClosedChannels) < maxClosedCount; mayLackToken = false {
 		request := &hopgatev1.ListChannelsRequest{PageToken: overview.NextChannelToken}
 		page, err := readByName(ctx, c, overview.Ledger, service.ListChannels, request)
 		if err != nil {

@@ -28,6 +28,7 @@ var errNotRunning = errors.New("the process is not running")
 // and returns their number. At most one member of each ledger, signer group and relayer pair is
 // down at a time. It ends with an error instead of stopping a process that its group needs.
 func RestartRolling(ctx context.Context, directory netdir.Directory, options Options) (int, error) {
+	options.includesRetired = true
 	l, err := newLauncher(directory, options)
 	if err != nil {
 		return 0, err
@@ -120,6 +121,9 @@ func (l *launcher) restartProcess(ctx context.Context, process *registry.Process
 		return err
 	}
 	unlock, err := l.lockGroups(ctx, process.Name, groups)
+	if needsOperator(err) && len(l.Names) == 0 && !slices.Contains(l.current.Records().Processes, *process) {
+		return errNotRunning // A retired ledger that runs only in part must not end the upgrade of the others.
+	}
 	if err != nil {
 		return err
 	}

@@ -76,7 +76,7 @@ func (c *cache[T]) getResult() result[T] {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	switch {
-	case time.Since(c.updatedAt) > maxAge:
+	case time.Since(c.updatedAt) > maxAge+c.interval:
 		return result[T]{IsLoading: true}
 	case c.err != nil:
 		return result[T]{Error: ir.AsError(c.err, ir.CodeUnavailable).Detail}

@@ -124,8 +124,12 @@ func (s *server) listProblems(r *http.Request) (any, error) {
 			list.Missing = append(list.Missing, ledger.Name)
 		}
 	}
+	problems, isLoading := current.problems, false
+	if kind == health.KindChannel {
+		problems, isLoading = s.completeChannels(problems)
+	}
 	var rows []health.Finding
-	for _, finding := range current.problems {
+	for _, finding := range problems {
 		if request.matchLedger(finding.Ledgers...) &&
 			request.matchText(finding.Name, finding.Reason, string(finding.Cause)) {
 			list.Counts[string(finding.Kind)]++
@@ -134,7 +138,7 @@ func (s *server) listProblems(r *http.Request) (any, error) {
 			}
 		}
 	}
-	list.Total, list.IsLoading = uint64(len(rows)), current.view.IsDiagnosing
+	list.Total, list.IsLoading = uint64(len(rows)), current.view.IsDiagnosing || isLoading
 	list.setPage(rows, request.offset)
 	return list, nil
 }

@@ -33,11 +33,11 @@ const (
 )
 
 type server struct {
-	network  *client.Client
-	observer *health.Observer
-	findings cache[[]health.Finding]
-	monitor  *breakdown.Monitor
-	overhead cache[overheadHistory]
+	network               *client.Client
+	observer              *health.Observer
+	findings, allProblems cache[[]health.Finding]
+	monitor               *breakdown.Monitor
+	overhead              cache[overheadHistory]
 	// lifetime bounds the reads that outlive the request that started them.
 	lifetime context.Context
 	// caches maps a ledger's name to its *ledgerCaches.
@@ -53,6 +53,7 @@ type server struct {
 func NewHandler(ctx context.Context, observer *health.Observer, allowedHosts []string) http.Handler {
 	s := &server{network: observer.Client, observer: observer, lifetime: ctx}
 	s.findings.fetch = s.fetchFindings
+	s.allProblems.fetch, s.allProblems.interval = s.fetchAllProblems, allChannelsInterval
 	s.monitor = breakdown.NewMonitor(observer.NewTLSConfig)
 	s.overhead.fetch, s.overhead.interval = s.fetchOverhead, overheadRefreshInterval
 	mux := http.NewServeMux()

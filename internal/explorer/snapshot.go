@@ -3,6 +3,7 @@ package explorer
 import (
 	"context"
 	"encoding/json"
+	"math"
 	"slices"
 	"time"
 
@@ -14,6 +15,8 @@ const (
 	snapshotLifetime = 500 * time.Millisecond
 	// probeInterval is how often snapshots cause a request to every process.
 	probeInterval = 4 * time.Second
+	// allChannelsInterval is how often a viewer of the channels causes a read of all closed ones, if there are very many.
+	allChannelsInterval = time.Minute
 )
 
 // snapshot is the state of the whole network. It is never modified.
@@ -54,7 +57,24 @@ func (s *server) loadSnapshot() (*snapshot, error) {
 // fetchFindings makes the same observation as the health command.
 func (s *server) fetchFindings(context.Context, []health.Finding) ([]health.Finding, error) {
 	// The observer has its own timeouts, which tell a paused process from a slow one.
-	return health.Diagnose(s.observer.ObserveNetwork(s.lifetime, health.DefaultWindow)), nil
+	return health.Diagnose(s.observer.ObserveNetwork(s.lifetime, health.DefaultWindow, health.RoutineClosedChannels)), nil
+}
+
+// fetchAllProblems includes every closed channel, which can take half a minute.
+func (s *server) fetchAllProblems(context.Context, []health.Finding) ([]health.Finding, error) {
+	return selectProblems(health.Diagnose(s.observer.ObserveNetwork(s.lifetime, health.DefaultWindow, math.MaxInt))), nil
+}
+
+// completeChannels returns problems, or a result of fetchAllProblems if they omit closed channels and there is one.
+func (s *server) completeChannels(problems []health.Finding) (_ []health.Finding, isLoading bool) {
+	if !slices.ContainsFunc(problems, health.Finding.OmitsClosedChannels) {
+		return problems, false
+	}
+	refreshAll(s.lifetime, &s.allProblems)
+	if all := s.allProblems.getResult(); !all.IsLoading {
+		return all.Value, false
+	}
+	return problems, true
 }
 
 // selectProblems leaves out the healthy subjects, and the ledgers whose finding only repeats that of a replica.

@@ -23,7 +23,19 @@ func (d *diagnosis) diagnoseIncompleteLists(ledger *registry.Ledger) (findings [
 	addFinding(KindEvidence, "refusals", d.Ledgers[ledger.Name].RefusalsErr)
 	addFinding(KindChannel, "stalled and closed channels", d.Ledgers[ledger.Name].ChannelsErr)
 	addFinding(KindRegistry, "revisions", d.Ledgers[ledger.Name].RevisionsErr)
+	if observed := d.Ledgers[ledger.Name]; observed.ChannelsErr == nil && len(observed.Overview.GetNextChannelToken()) > 0 {
+		problem := newProblem(CauseListIncomplete, "%s has more closed channels than the %d that were read", ledger.Name, len(observed.Overview.ClosedChannels))
+		findings = append(findings, Finding{
+			Kind: KindChannel, Name: ledger.Name, Condition: OK, Ledgers: []string{ledger.Name},
+			Problem: *problem.setRemedy("`hopgate health --all` and the explorer's page of channels list them all"),
+		})
+	}
 	return findings
+}
+
+// OmitsClosedChannels reports whether f says that the observation has reached its limit of closed channels.
+func (f Finding) OmitsClosedChannels() bool {
+	return f.Cause == CauseListIncomplete && f.Condition == OK
 }
 
 // CountUnlistedRefusals returns how many of the refusals that overview counts are not in refusals, which is the

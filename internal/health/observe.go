@@ -25,6 +25,8 @@ const (
 	probeTimeout = 5 * time.Second
 	// channelListTimeout is how long all pages of a ledger's channels may take.
 	channelListTimeout = 30 * time.Second
+	// RoutineClosedChannels is the number of a ledger's closed channels that delays no report of a fault.
+	RoutineClosedChannels = 10_000
 	// installationTimeout is the part of probeTimeout in which a ledger may catch up with the newest revision.
 	installationTimeout, installationPollInterval = 4 * time.Second, 100 * time.Millisecond
 	// maxRefusalCount is the length of a ledger's refusal log.
@@ -90,8 +92,8 @@ func NewObserver(directory netdir.Directory, network *client.Client) (*Observer,
 // NewTLSConfig returns the configuration of a connection to the process processName.
 func (o *Observer) NewTLSConfig(processName string) *tls.Config { return o.newTLSConfig(processName) }
 
-// ObserveNetwork observes every ledger and process once.
-func (o *Observer) ObserveNetwork(ctx context.Context, window time.Duration) Observation {
+// ObserveNetwork observes every ledger and process once. It reads about maxClosedCount closed channels per ledger.
+func (o *Observer) ObserveNetwork(ctx context.Context, window time.Duration, maxClosedCount int) Observation {
 	observed := Observation{Registry: o.Client.RefreshRegistry(ctx), Time: time.Now(), Window: window}
 	observed.OperatorCertificateExpiry = readCertificateExpiry(o.directory, netdir.OperatorTool)
 	for _, record := range observed.Registry.Records().Ledgers { // First, because a leader may consume a permit meanwhile.
@@ -110,7 +112,7 @@ func (o *Observer) ObserveNetwork(ctx context.Context, window time.Duration) Obs
 			observed.ForkedRegistry, observed.RevisionsErr = o.fetchForkedRegistry(ctx, ledger.Name, observed.Overview.GetRevision())
 			ctx, cancel := context.WithTimeout(ctx, channelListTimeout)
 			defer cancel()
-			observed.ChannelsErr = o.Client.CompleteChannels(ctx, observed.Overview)
+			observed.ChannelsErr = o.Client.AppendChannels(ctx, observed.Overview, maxClosedCount)
 			return ledger.Name, observed
 		})
 	group.Wait()

@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -23,6 +24,9 @@ import (
 
 // fakeNetwork is a network directory whose ledgers are registries in memory.
 type fakeNetwork struct {
+	// ledgerRulesVersions overrides replicaRulesVersion for the replicas of some ledgers.
+	ledgerRulesVersions map[string]uint32
+
 	t         *testing.T
 	directory netdir.Directory
 	copies    []netdir.Directory
@@ -162,7 +166,7 @@ func (n *fakeNetwork) ListReplicaStatuses(_ context.Context, current *registry.R
 	if n.isDown[current.GetLedgerName(id)] {
 		return nil
 	}
-	return slices.Repeat([]netdir.ReplicaStatus{{RulesVersion: n.replicaRulesVersion}}, 4)
+	return slices.Repeat([]netdir.ReplicaStatus{{RulesVersion: cmp.Or(n.ledgerRulesVersions[current.GetLedgerName(id)], n.replicaRulesVersion)}}, 4)
 }
 
 func (n *fakeNetwork) FetchStatus(

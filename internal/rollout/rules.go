@@ -98,22 +98,30 @@ func (o *Operator) checkRulesSupport(ctx context.Context, version uint32, option
 	return errors.Join(agentChecks.Wait(), o.checkBinaries(ctx, feature, optionalLedgers, hasRules))
 }
 
-// checkBinaries fails unless every replica's binary has feature. Only those of optionalLedgers need not answer. A
-// ledger whose binary cannot apply a revision would refuse it, and with it every later one.
+// checkBinaries fails unless every replica's binary has feature. Only those of optionalLedgers and of retired
+// ledgers need not answer. A ledger whose binary cannot apply a revision would refuse it, and with it every later one.
 func (o *Operator) checkBinaries(
 	ctx context.Context, feature string, optionalLedgers []string, hasFeature func(netdir.ReplicaStatus) bool,
 ) error {
-	return forEachLedger(o.GetStatus().Ledgers, func(state *LedgerState) error {
+	var states []*LedgerState
+	for _, ledger := range o.current.GetAllRecords().Ledgers {
+		states = append(states, &LedgerState{Ledger: ledger.Name})
+	}
+	return forEachLedger(states, func(state *LedgerState) error {
 		id := o.current.GetLedgerByName(state.Ledger).ID
+		isRetired := o.current.GetPhase(id) == registry.PhaseRetired
 		statuses := o.Ledgers.ListReplicaStatuses(ctx, o.current, id)
 		replicaCount := len(o.current.GetValidators(id).Members)
-		if len(statuses) < replicaCount && !slices.Contains(optionalLedgers, state.Ledger) {
+		if len(statuses) < replicaCount && !isRetired && !slices.Contains(optionalLedgers, state.Ledger) {
 			return ir.Errorf(ir.CodeUnavailable, "%d of %d replicas answer, and all must confirm %s; start them with `hopgate up`",
 				len(statuses), replicaCount, feature)
 		}
 		if lacking := slices.DeleteFunc(statuses, hasFeature); len(lacking) > 0 {
-			return ir.Errorf(ir.CodeInvalidArgument, "%d replicas run a binary without %s; upgrade them with `hopgate restart --rolling`",
-				len(lacking), feature)
+			remedy := "upgrade them with `hopgate restart --rolling`"
+			if isRetired {
+				remedy += ", or stop this retired ledger with `hopgate down " + state.Ledger + "`"
+			}
+			return ir.Errorf(ir.CodeInvalidArgument, "%d replicas run a binary without %s; %s", len(lacking), feature, remedy)
 		}
 		return nil
 	})

@@ -3,6 +3,7 @@ package messagecmd
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -34,7 +35,11 @@ func newHealthCommand(c *command.Context) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		findings := health.Diagnose(observer.ObserveNetwork(ctx, *window))
+		maxClosedCount := health.RoutineClosedChannels
+		if *all || c.JSON {
+			maxClosedCount = math.MaxInt
+		}
+		findings := health.Diagnose(observer.ObserveNetwork(ctx, *window, maxClosedCount))
 		if err := ctx.Err(); err != nil {
 			return err
 		}
@@ -60,7 +65,11 @@ func newHealthCommand(c *command.Context) *cobra.Command {
 			c.Logf("%d unknown, because this client was refused or a read failed", counts[health.Unknown])
 		}
 		if closedCount > 0 {
-			c.Logf("closed channels: %d; each stays listed until `hopgate channel delete`, also after its messages were sent again", closedCount)
+			count := fmt.Sprint(closedCount)
+			if slices.ContainsFunc(findings, health.Finding.OmitsClosedChannels) {
+				count = "over " + count
+			}
+			c.Logf("closed channels: %s; each stays listed until `hopgate channel delete`, also after its messages were sent again", count)
 		}
 		if counts[health.Stuck]+counts[health.Unknown] > 0 || *strict && counts[health.Degraded] > 0 {
 			return command.ErrReported

@@ -56,3 +56,4 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [A message's page contradicted itself, or advised what cannot work](message-pages-contradict-themselves.md) | `TestBrowser` |
 | [The explorer's overhead omitted the destination's commit](overhead-omits-the-destinations-commit.md) | `TestOverheadIncludesTheDestinationsApplyLag` |
 | [Reports and remedies that named another cause](remedies-for-another-cause.md) | `TestLostPingsOfAProcessThatWaitsForACoreAdviseCPUFirst` |
+| [A million closed channels delayed every diagnosis](closed-channels-delay-every-diagnosis.md) |  |

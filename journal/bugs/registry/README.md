@@ -34,3 +34,4 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [Lists and key commands omitted a retired ledger in silence](records-omit-retired-ledgers.md) | `TestListsIncludeARetiredLedgerOrWarn` |
 | [A retired ledger ignored roles and rotations, and one that was cut off never learned of its retirement](retired-ledger-ignores-revisions.md) | `TestRolesAndKeysChangeOnARetiredLedger` |
 | [A retirement locked the collateral of open loans, and a retired ledger still took calls](retirement-strands-application-state.md) | `TestLedgerWithAnOpenLoanIsNotRetired` |
+| [An application's upgrade stopped the running replicas of a retired ledger](upgrade-stops-retired-replicas.md) | `TestBinariesOfARetiredLedgerAreCheckedWhileItRuns` |

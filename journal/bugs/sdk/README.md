@@ -83,3 +83,6 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [A worker's lease did not run while its machine was suspended](lease-ignores-suspension.md) | `TestWorkerHandlesNoEntryAfterASuspensionBeyondItsLease` |
 | [A test edits the registry of a running client](test-edits-the-registry-of-a-running-client.md) | `TestRepeatedReconciliationKeepsALaterStopAfterAFailedRefresh` |
 | [Tests in virtual time crash the race detector](virtual-time-crashes-race-detector.md) | `TestStreamLeavesOnlyAReplicaThatIsSlowerThanItsPeers` |
+| [`messages --failed --sender` listed the failures of other clients' calls](failed-list-has-other-callers.md) | `TestFailedListOfASenderHasNoOtherCallers` |
+| [No TypeScript SDK worked on both sides of `activate-rules`](typescript-batch-fails-until-rules-version-4.md) | `TestOrderedBatchIsSavedBelowRulesVersion4` |
+| [TypeScript calls that waited for one link blocked every write to their ledger](typescript-waiting-calls-block-sends.md) |  |

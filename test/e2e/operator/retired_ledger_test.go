@@ -175,3 +175,22 @@ func TestProcessListHasRetiredReplicasOnlyWhileTheyRun(t *testing.T) {
 		t.Errorf("ps printed %q, expected it to omit the stopped b-r1", output)
 	}
 }
+
+func TestRollingRestartIncludesARetiredLedgerUnlessItRunsInPart(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Options{Topology: pairTopology})
+	network.MustRun("ledger", "retire", "b")
+	for _, isPartlyStopped := range []bool{false, true} {
+		if isPartlyStopped {
+			network.MustRun("down", "b-r2")
+		}
+		before, err := network.Directory.GetProcessState("b-r1")
+		network.RequireNoError(err)
+		network.MustRun("restart", "--rolling")
+		after, err := network.Directory.GetProcessState("b-r1")
+		network.RequireNoError(err)
+		if after.PID == 0 || (after.PID == before.PID) != isPartlyStopped {
+			t.Fatalf("with isPartlyStopped %t, the PID of b-r1 went from %d to %d", isPartlyStopped, before.PID, after.PID)
+		}
+	}
+}

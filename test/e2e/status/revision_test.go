@@ -22,7 +22,7 @@ links: [{between: [a, b], protocol: light_client}]`)
 	defer endChanges()
 	observations.Go(func() {
 		for changes.Err() == nil {
-			for _, finding := range health.Diagnose(observer.ObserveNetwork(t.Context(), health.DefaultWindow)) {
+			for _, finding := range health.Diagnose(observer.ObserveNetwork(t.Context(), health.DefaultWindow, health.RoutineClosedChannels)) {
 				if finding.Cause == health.CauseRevisionMissing {
 					t.Errorf("the finding is %+v, expected none while the revision is being installed", finding)
 					return
