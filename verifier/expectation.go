@@ -8,9 +8,12 @@ type Expectation struct {
 	// ID is source/destination/application/sequence.
 	ID     string  `json:"id,omitempty"`
 	Digest ir.Hash `json:"digest,omitzero"`
+	// AllowsUnbound accepts a proof of id_conflict that has no digest. It is of the message that the source had under the
+	// ID when it signed, and another message with that ID may have executed.
+	AllowsUnbound bool `json:"allowUnbound,omitempty"`
 }
 
-// check applies rules M1 to M4 to the contents of a proof whose signatures are valid.
+// check applies rules M1 to M5 to the contents of a proof whose signatures are valid.
 func (e Expectation) check(contents *Contents) *ir.Error {
 	id, hasDigest := contents.Registry.FormatMessageID(contents.ID), e.Digest != ir.Hash{}
 	switch {
@@ -27,6 +30,9 @@ func (e Expectation) check(contents *Contents) *ir.Error {
 	case !hasDigest && contents.Digest != ir.Hash{} && contents.Outcome.Verdict == ir.VerdictIDConflict:
 		return ir.Errorf(ir.CodeInvalidOutcome,
 			"another message with this ID may have executed; give the ID and the digest that the send returned")
+	case !e.AllowsUnbound && contents.Digest == ir.Hash{} && contents.Outcome.Verdict == ir.VerdictIDConflict:
+		return ir.Errorf(ir.CodeInvalidOutcome, "another message with this ID may have executed, and the proof has no digest "+
+			"that tells them apart; get a proof by the digest, or allow an unbound one (--allow-unbound)")
 	}
 	return nil
 }

@@ -136,7 +136,8 @@ func (s *server) getEvidence(r *http.Request) (any, error) {
 		}
 		_ = digest.UnmarshalText([]byte(status.Digest)) // The verifier refuses the proof without a digest.
 	}
-	expected := verifier.Expectation{ID: s.network.FormatMessageID(id), Digest: digest}
+	// An unbound proof is that of the source, which the client has just asked about this message.
+	expected := verifier.Expectation{ID: s.network.FormatMessageID(id), Digest: digest, AllowsUnbound: true}
 	return verifyProof(s.network.Registry(), proof, expected), nil
 }
 

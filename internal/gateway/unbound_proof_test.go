@@ -3,14 +3,13 @@ package gateway_test
 import (
 	"testing"
 
-	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol/standard"
 	"github.com/fallowmere/hopgate/verifier"
 )
 
 // For the destination, the forged message equals one that the source has lost in an undetected rollback.
-func TestKnownIssueConflictProofWithoutADigestIsAcceptedByID(t *testing.T) {
+func TestConflictProofWithoutADigestIsRefusedByID(t *testing.T) {
 	f := newFixtureWithRules(t, 4)
 	f.forgeHubMessages(1, 1, 1)
 	f.RotateKeys(0, f.Registry.Records().KeySets...)
@@ -22,6 +21,10 @@ func TestKnownIssueConflictProofWithoutADigestIsAcceptedByID(t *testing.T) {
 	f.expectEndorsed(*proof.Status, true)
 	proof.Certificate = f.certify(alpha, proof.GetStatement())
 	expectEqual(t, "the error of AttachRegistry", verifier.AttachRegistry(f.Registry, standard.NewSet(), proof), nil)
-	_, err := verifier.VerifyMessageProof(f.Registry.Genesis(), standard.NewSet(), proof, verifier.Expectation{ID: f.Registry.FormatMessageID(id)})
-	knownissue.Expect(t, err == nil, "a proof of id_conflict is accepted by an ID under which a message has executed")
+	expected := verifier.Expectation{ID: f.Registry.FormatMessageID(id)}
+	_, err := verifier.VerifyMessageProof(f.Registry.Genesis(), standard.NewSet(), proof, expected)
+	expectEqual(t, "the code of the check by ID", ir.GetCode(err), ir.CodeInvalidOutcome)
+	expected.AllowsUnbound = true
+	_, err = verifier.VerifyMessageProof(f.Registry.Genesis(), standard.NewSet(), proof, expected)
+	expectEqual(t, "the error with AllowsUnbound", err, nil)
 }

@@ -113,7 +113,7 @@ func (s *simulation) verifyProof(
 	if err := verifier.AttachRegistry(s.operator.registry, s.Protocols, proof); err != nil {
 		return nil, err
 	}
-	expected := verifier.Expectation{ID: s.operator.registry.FormatMessageID(m.id)}
+	expected := verifier.Expectation{ID: s.operator.registry.FormatMessageID(m.id), AllowsUnbound: true}
 	if proof.Status != nil && proof.Status.Digest != (ir.Hash{}) {
 		expected.Digest = m.digest
 	}

@@ -178,7 +178,7 @@ func (r *recorder) verifyProof(proof *ir.Proof, id ir.MessageID) (ProofAnswer, e
 	if proof, err = proofjson.Parse(r.genesis, encoded); err != nil {
 		return ProofAnswer{}, err
 	}
-	report, err := verifier.VerifyProof(r.genesis, standard.NewSet(), proof)
+	report, err := verifier.VerifyMessageProof(r.genesis, standard.NewSet(), proof, verifier.Expectation{AllowsUnbound: true})
 	if err != nil {
 		return ProofAnswer{}, err
 	}

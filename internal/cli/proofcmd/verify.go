@@ -24,16 +24,18 @@ const maxManifestSize = 64 << 20
 func NewCommands(c *command.Context) []*cobra.Command {
 	var manifestPath, expectedID string
 	var expectedDigest *ir.Hash
+	var allowsUnbound bool
 	verify := &cobra.Command{
 		Use:   "verify FILE",
 		Short: "Check a proof offline",
 		Long: "Check a proof from `hopgate proof`, in the JSON or the binary form. FILE may be - for standard input.\n" +
 			"The root of trust is --manifest, or else the network directory's manifest and revisions.\n" +
 			"Only the revisions show that keys were revoked or replaced, and --manifest reads none.\n" +
-			"For a status proof, --digest needs --id. A proof of id_conflict that names a digest needs both.",
+			"For a status proof, --digest needs --id. A proof of id_conflict needs both, or --allow-unbound if it has no digest.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, arguments []string) error {
-			return runVerify(c, arguments[0], manifestPath, verifier.Expectation{ID: expectedID, Digest: *expectedDigest})
+			expected := verifier.Expectation{ID: expectedID, Digest: *expectedDigest, AllowsUnbound: allowsUnbound}
+			return runVerify(c, arguments[0], manifestPath, expected)
 		},
 	}
 	verify.Flags().StringVar(&manifestPath, "manifest", "", "the network's manifest.json")
@@ -44,6 +46,8 @@ func NewCommands(c *command.Context) []*cobra.Command {
 		return nil
 	})
 	expectedDigest = command.AddDigestFlag(verify.Flags(), "refuse a proof that is not of the message with this `digest`")
+	verify.Flags().BoolVar(&allowsUnbound, "allow-unbound", false,
+		"accept a proof of id_conflict without a digest, although another message with its ID may have executed")
 	return []*cobra.Command{verify}
 }
 

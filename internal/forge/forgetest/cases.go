@@ -38,6 +38,12 @@ func (c Case) withExpectation(id string, digest ir.Hash) Case {
 	return c
 }
 
+// allowUnbound returns the case for a verifier that accepts an id_conflict without a digest.
+func (c Case) allowUnbound() Case {
+	c.Expected.AllowsUnbound = true
+	return c
+}
+
 func (n *Network) proveExecution(hopCount int) *ir.Proof {
 	return n.proveChanged(hopCount, ir.VerdictExecuted, 0, nil)
 }
@@ -122,6 +128,7 @@ func ListValidCases(tb testing.TB) (cases []Case) {
 		withExpectation(statusID, statusDigest))
 	add("status_by_source_with_digest", n.proveStatus(ir.VerdictExecuted, setBySource, setDigest))
 	add("status_by_source", n.proveStatus(ir.VerdictExecuted, setBySource))
+	cases = append(cases, newCase("", "unbound_conflict", "", 0, n.proveStatus(ir.VerdictIDConflict, setBySource)).allowUnbound())
 
 	traversal := n.Send(NewMessage(1))
 	n.Rotate(Deadline, "a-attestor")

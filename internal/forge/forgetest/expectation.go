@@ -16,5 +16,7 @@ func (c *Case) AdaptExpectation(genesis *registry.Registry, altered []byte) veri
 	if err != nil || proof.Status == nil {
 		return c.Expected
 	}
-	return verifier.Expectation{ID: genesis.FormatMessageID(proof.Status.ID), Digest: proof.Status.Digest}
+	adapted := c.Expected
+	adapted.ID, adapted.Digest = genesis.FormatMessageID(proof.Status.ID), proof.Status.Digest
+	return adapted
 }

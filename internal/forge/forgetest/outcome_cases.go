@@ -121,6 +121,7 @@ func listStatusCases(n *Network) []Case {
 
 func listExpectationCases(n *Network) []Case {
 	conflict, expiry := n.proveStatus(ir.VerdictIDConflict, setDigest), n.proveStatus(ir.VerdictExpired, setDigest)
+	unbound := n.proveStatus(ir.VerdictIDConflict, setBySource)
 	return []Case{
 		newCase("M1", "conflict_under_other_id", ir.CodeWrongEndpoint, 0, conflict).
 			withExpectation("a/e/inbox/8", statusDigest),
@@ -134,5 +135,8 @@ func listExpectationCases(n *Network) []Case {
 		newCase("M4", "conflict_for_id_alone", ir.CodeInvalidOutcome, 0, conflict).withExpectation(statusID, ir.Hash{}),
 		newCase("M4", "source_conflict_without_expectation", ir.CodeInvalidOutcome, 0,
 			n.proveStatus(ir.VerdictIDConflict, setBySource, setDigest)),
+		newCase("M4", "conflict_with_digest_allowed_as_unbound", ir.CodeInvalidOutcome, 0, conflict).allowUnbound(),
+		newCase("M5", "conflict_without_digest", ir.CodeInvalidOutcome, 0, unbound),
+		newCase("M5", "conflict_without_digest_for_id", ir.CodeInvalidOutcome, 0, unbound).withExpectation(statusID, ir.Hash{}),
 	}
 }

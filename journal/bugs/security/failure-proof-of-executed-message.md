@@ -29,8 +29,14 @@ digest that it retains (`BoundSourceStatus`), which ends case 4.
 **Cost.** An honest status proof needs `--id` beside `--digest`, and an honest `id_conflict` needs both: byte for byte, it could be the proof of case 2.
 A verifier of an earlier release refuses a `BoundSourceStatus` as `malformed`.
 
-**Left.** A source's proof without a digest is still accepted by ID, also for `id_conflict`. It is of the message that the source saved under the ID, and a source that
-was rolled back may have saved an earlier one. `--digest` refuses that proof.
-So `verify --id` can show `id_conflict` for an ID under which a message has executed, which M4 refuses for a proof with a digest (`TestKnownIssueConflictProofWithoutADigestIsAcceptedByID`).
-The validators endorse that statement under rules version 5 too.
-Refusing it was considered again. The honest proof of a true conflict has the same bytes, and it is the source's only proof below rules version 5 or once the digest is released. No flag could accept the one and refuse the other.
+## A conflict without a digest
+
+A source's proof without a digest was still accepted by ID, also for `id_conflict`. It is of the message that the source saved under the ID, and a source that was rolled back may have saved an earlier one, which executed.
+The honest proof of a true conflict has the same bytes, and it is the source's only proof below rules version 5 or once the digest is released. So no rule accepts the one and refuses the other, and the bug first stayed open.
+
+That argument shows only that the verifier cannot decide, so the default must be the answer that is never wrong. Rule M5 refuses both, in Go, TypeScript, `verify` and the explorer's upload.
+`--allow-unbound` keeps the honest proofs verifiable. The explorer's page of a message and TypeScript's `getProof` set it, because they have just asked the source about that message.
+
+**Tests.** `TestConflictProofWithoutADigestIsRefusedByID`, which was an expected failure, and the vectors of M5 with its removal from both verifiers.
+
+**Cost.** A program that verifies such a proof must set the option. Proofs of every other verdict are unaffected.

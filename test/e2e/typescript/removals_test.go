@@ -278,7 +278,9 @@ var proofRemovals = []removal{
 	newRemoval("status_for_digest_alone",
 		forceFalse(goExpectation, `e.ID == "" &&`), forceTrue(jsExpectation, `subject.kind !== "status"`)),
 	newRemoval("conflict_without_expectation",
-		forceFalse(goExpectation, "!hasDigest &&"), forceTrue(jsExpectation, `subject.verdict !== "id_conflict"`)),
+		forceFalse(goExpectation, "!hasDigest &&"), forceTrue(jsExpectation, `"id_conflict" || subject.digest === undefined`)),
+	newRemoval("conflict_without_digest",
+		forceFalse(goExpectation, "!e.AllowsUnbound &&"), forceTrue(jsExpectation, "allowUnbound === true")),
 }
 
 var jsonRemovals = []removal{

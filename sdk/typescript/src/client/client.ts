@@ -662,7 +662,7 @@ export class Client {
     const proof = decodeBytes((await this.#readProof(query)).proof);
     const decoded = decodeProof(proof);
     const isUnbound = decoded.kind === "status" && decoded.digest === undefined;
-    return { proof, report: verifyProof(this.#registry, proof, { id, digest: isUnbound ? undefined : query.digest }) };
+    return { proof, report: verifyProof(this.#registry, proof, { id, digest: isUnbound ? undefined : query.digest, allowUnbound: true }) };
   }
 
   /** Yields each inbox entry with a cursor above `after` once and in order, across failovers and outages, until `signal` aborts. */

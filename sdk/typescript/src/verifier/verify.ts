@@ -169,7 +169,7 @@ function verifyStatus(proof: StatusProof, last: RegistryView, known: Registry): 
 /**
  * Verifies a proof in the binary or the JSON form, offline, and returns what it shows. It throws a HopgateError for an invalid proof.
  * If `known` has revisions, a proof that contradicts them is refused, and one whose keys they revoke has warnings.
- * The proof must be of the `expected` message. For a status proof `digest` needs `id`, and an `id_conflict` that names a digest needs both.
+ * The proof must be of the `expected` message. For a status proof `digest` needs `id`, and an `id_conflict` needs both, or `allowUnbound` if it has no digest.
  */
 export function verifyProof(known: Registry, input: Uint8Array | string, expected: Expectation = {}): Report {
   checkRule(typeof input !== "string" || isWellFormed(input), "malformed", "proof has a surrogate without its pair");
