@@ -20,6 +20,9 @@ func CheckRestore(ctx context.Context, config Config) (_ *registry.Registry, err
 	if err := o.connectLedgers(); err != nil {
 		return nil, err
 	}
+	if o.IsDryRun {
+		o.Ledgers = &previewLedgers{Ledgers: o.Ledgers, config: config}
+	}
 	if err := o.catchUp(ctx); err != nil {
 		return nil, err
 	}

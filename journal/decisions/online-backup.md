@@ -56,4 +56,4 @@ With all disks of a ledger deleted under 2,000 messages/s, the command was kille
 
 ## What remains
 
-A dry run skips no witness, so it reports ledgers as unreachable that only wait for the restored one. On several hosts, no step sees all disks, so nothing refuses a restore of a ledger that lost none.
+On several hosts, no step sees all disks, so nothing refuses a restore of a ledger that lost none.

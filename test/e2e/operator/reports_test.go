@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/metrics"
 	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/internal/testnet"
@@ -41,16 +40,19 @@ links: [{between: [a, b], protocol: light_client}]
 	network.MustRun("ledger", "retire", "b", "--drain-timeout", "0s", "--cancel-pending")
 }
 
-func TestKnownIssueDryRunCallsAWaitingLedgerUnreachable(t *testing.T) {
+func TestDryRunAcceptsALedgerThatWaitsForTheRestoredOne(t *testing.T) {
 	t.Parallel()
 	network := testnet.Start(t, testnet.Options{Topology: pairTopology})
 	sendMessage(network)
 	restore := []string{"ledger", "restore", "b", "--from", takeBackup(t, network, "b")}
 	network.MustRun("down")
 	wipeReplicas(network, listReplicas("b")...)
-	network.Run("up", "a", "--timeout", "1s") // Ledger a waits for its witness b.
-	result := network.Run(append(restore, "--dry-run", "--timeout", "2s")...)
+	dryRun := append(restore, "--dry-run", "--timeout", "2s")
+	requireFailure(t, network.Run(dryRun...), "no ledger answers")
+	network.Run("up", "a", "--timeout", "1s") // It does not become ready.
+	waitForHealthText(t, network, "waits for the rollback check")
+	if result := network.Run(dryRun...); result.ExitCode != 0 || !strings.Contains(result.Stderr, "Ledger a waits for b") {
+		t.Errorf("the dry run gave %+v, expected a success that names the wait", result)
+	}
 	network.MustRun(restore...)
-	knownissue.Expect(t, result.ExitCode != 0 && strings.Contains(result.Stderr, "ledger a does not answer"),
-		"the dry run of a restore that succeeds fails with: "+result.Stderr)
 }
