@@ -107,9 +107,13 @@ func (g *restoreGroup) sendSpentPermit(ctx context.Context, replica string) {
 
 func (g *restoreGroup) finishRestore(ctx context.Context) error {
 	name, incarnation := g.record.Name, g.record.Incarnation
+	awaitedWitness := ""
 	for ; ctx.Err() == nil; timeutil.Sleep(ctx, restorePollInterval) {
 		wasValid := g.hasValidPermit()
 		leader, running := g.pollReplicas(ctx)
+		if leader != nil {
+			awaitedWitness = leader.AwaitedWitness
+		}
 		if leader != nil && (leader.IsEarlierRelease() || leader.Incarnation >= incarnation) {
 			// The incarnation may have served, so a permit that is still valid must release nothing.
 			if err := g.directory.MarkRestoreApplied(name, incarnation); err != nil || leader.IsEarlierRelease() {
@@ -143,6 +147,10 @@ func (g *restoreGroup) finishRestore(ctx context.Context) error {
 				"restore, and so does a restart of most replicas after the permit was spent",
 				g.directory, max(leader.Incarnation, incarnation), name)
 		}
+	}
+	if awaitedWitness != "" {
+		return ir.Errorf(ir.CodeUnavailable, "no leader of %s has started incarnation %d, because it waits for %s; follow "+
+			"`hopgate health`, and repeat the command", name, incarnation, awaitedWitness)
 	}
 	return ir.Errorf(ir.CodeUnavailable, "no leader of %s has started incarnation %d; start its replicas with the "+
 		"revisions of %s, check `hopgate health`, and repeat the command", name, incarnation, g.directory)

@@ -61,12 +61,11 @@ func SkipWitnesses(
 		query.Set("keep_evidence", "true")
 	}
 	var selected []registry.Ledger
+	for _, name := range witnesses { // A leader may wait for a retired one, if it lacks that revision.
+		query.Add("ledger", fmt.Sprint(current.GetLedgerByName(name).ID))
+	}
 	for _, record := range current.Records().Ledgers {
-		isWitness := slices.Contains(witnesses, record.Name)
-		if isWitness {
-			query.Add("ledger", fmt.Sprint(record.ID))
-		}
-		if slices.Contains(ledgers, record.Name) || len(ledgers) == 0 && !isWitness {
+		if slices.Contains(ledgers, record.Name) || len(ledgers) == 0 && !slices.Contains(witnesses, record.Name) {
 			selected = append(selected, record)
 		}
 	}

@@ -92,7 +92,10 @@ func (o *Operator) prepareMove(sequencer *registry.Ledger) error {
 			return err
 		}
 	}
-	if !o.states[move.Ledger].isReachable() && !slices.Contains(o.RestoredLedgers, sequencer.Name) {
+	// If two restored ledgers do not return, no later move could leave the sequencer, because it needs the other one.
+	isRestoredAlone := len(o.RestoredLedgers) > 0 &&
+		!slices.ContainsFunc(o.RestoredLedgers, func(name string) bool { return name != sequencer.Name })
+	if !o.states[move.Ledger].isReachable() && !isRestoredAlone {
 		if o.NextSequencer != "" {
 			return ir.Errorf(ir.CodeUnavailable, "%s is unreachable (%s); name another ledger",
 				o.NextSequencer, o.states[move.Ledger].Error)

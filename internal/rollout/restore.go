@@ -39,8 +39,12 @@ func (o *Operator) RestoreLedgers(ctx context.Context) ([]registry.Ledger, error
 	if !o.isOffline { // Otherwise the sequencer would confirm one revision to two directories, and both would have a permit.
 		description += " (request " + rand.Text()[:restoreRequestLength] + ")"
 	}
+	previousSequencer := o.current.GetSequencer().ID
 	if err := o.saveRevision(ctx, description, changes, nil); err != nil {
 		return nil, err
+	}
+	if sequencer := o.current.GetSequencer(); sequencer.ID != previousSequencer {
+		o.Logf("%s is the sequencer now.", sequencer.Name)
 	}
 	return changes.Ledgers, o.install(ctx)
 }

@@ -12,6 +12,9 @@ type Witness struct {
 type Witnessed interface {
 	// ListWitnesses returns the ledgers that a new leader asks.
 	ListWitnesses() []Witness
+	// PreviewRevisions makes ListWitnesses omit the ledgers that the revisions among an answer's transactions retire,
+	// before a block can install them.
+	PreviewRevisions(transactions [][]byte)
 	// HasRevisions reports whether the network has changed since its genesis, and so has run.
 	HasRevisions() bool
 	// EncodeWitnessQuery returns the query for the witnesses.

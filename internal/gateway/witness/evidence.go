@@ -51,7 +51,9 @@ type Evidence struct {
 	restore *restore.Tracker
 	chain   Chain
 	// started is the registry that the process started with.
-	started   *registry.Registry
+	started *registry.Registry
+	// previewed has the revisions of PreviewRevisions, or is nil.
+	previewed *registry.Registry
 	state     *State
 	admission admittedEvidence
 }

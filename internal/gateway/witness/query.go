@@ -99,10 +99,36 @@ func (e *Evidence) GetNewestRegistry() *registry.Registry {
 // HasRevisions implements statemachine.Witnessed.
 func (e *Evidence) HasRevisions() bool { return e.GetNewestRegistry().Revision() > 0 }
 
+func (e *Evidence) getPreviewedRegistry() *registry.Registry {
+	newest := e.GetNewestRegistry()
+	if e.previewed != nil && e.previewed.IsNewerThan(newest) {
+		return e.previewed
+	}
+	return newest
+}
+
+// PreviewRevisions implements statemachine.Witnessed. It ignores an answer with a revision that is not valid next.
+func (e *Evidence) PreviewRevisions(transactions [][]byte) {
+	known := e.getPreviewedRegistry()
+	var added [][]byte
+	for _, encoded := range transactions {
+		decoded, _ := ir.DecodeTransaction(encoded)
+		if offered, ok := decoded.(*ir.RevisionTransaction); ok &&
+			!slices.ContainsFunc(known.Revisions(), func(signed []byte) bool { return bytes.Equal(signed, offered.Revision) }) {
+			added = append(added, offered.Revision)
+		}
+	}
+	if next, err := known.ApplyAll(added); err == nil && len(added) > 0 {
+		e.previewed = next
+	}
+}
+
 // ListWitnesses implements statemachine.Witnessed.
 func (e *Evidence) ListWitnesses() (witnesses []statemachine.Witness) {
 	newest := e.GetNewestRegistry()
-	ids := newest.ListNeighbours(e.block.LedgerID)
+	ids := slices.DeleteFunc(newest.ListNeighbours(e.block.LedgerID), func(id ir.LedgerID) bool {
+		return e.getPreviewedRegistry().GetPhase(id) == registry.PhaseRetired
+	})
 	// A pending link has carried nothing, and its other end may not exist yet. If it was activated in a lost block,
 	// any other witness passes that revision.
 	connected := slices.DeleteFunc(slices.Clone(ids), func(id ir.LedgerID) bool {

@@ -81,6 +81,10 @@ func (p *Poll) handleAnswer(witness *polledWitness, report *witnessReport, trans
 		p.reportLostDelivery(witness)
 		return
 	}
+	if p.IsCheckingTime() { // No block can install a retirement of the witness for whose time the leader waits.
+		p.machine.PreviewRevisions(transactions)
+		p.updateWitnesses()
+	}
 	if p.wait != nil {
 		p.checkTime(witness)
 	}
