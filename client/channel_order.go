@@ -105,9 +105,11 @@ func (p *Producer) finishOperation(final *operation, result ir.OperationResult, 
 	})
 }
 
-// recordAnswer finishes the operations of answered, except those that the producer sends again.
-func (p *Producer) recordAnswer(answered *transaction) {
+// recordAnswer finishes the operations of answered, except those that the producer sends again. It returns the arguments
+// for reportResults.
+func (p *Producer) recordAnswer(answered *transaction) []*operation {
 	t := &p.throttle
+	var displaced []*operation
 	for index, final := range answered.operations {
 		result, err := selectResult(answered.results, index, nil)
 		key, isOrdered := getChannelKey(p.ledger, final.value)
@@ -120,6 +122,10 @@ func (p *Producer) recordAnswer(answered *transaction) {
 		p.window.hasPausedFence = p.window.hasPausedFence || ir.GetCode(err) == ir.CodePaused && !isNotRun
 		p.hasSavedOrdered = p.hasSavedOrdered || final.channel != nil && err == nil
 		switch {
+		case index > 0 && isNotRun && result.Err.Code == ir.CodeTooLarge && getDestination(final.value) == 0 && !p.isResubmission:
+			// The calls of other goroutines have used the transaction's budget. The first one has all of it, so one always finishes.
+			displaced = append(displaced, final)
+			continue
 		case !p.options.keepsChannelOrder:
 		case ir.GetCode(err) == ir.CodeRateLimited && !isStoredRefusal(result.Err) && (isOrdered || t.hasLinkShareRefusal),
 			isNotRun && p.isFencedByOtherChannel(final, result.Err):
@@ -133,6 +139,11 @@ func (p *Producer) recordAnswer(answered *transaction) {
 		}
 		p.finishOperation(final, result, err)
 	}
+	if len(displaced) == 0 {
+		return answered.operations
+	}
+	p.queue.requeueOperations(displaced)
+	return slices.DeleteFunc(slices.Clone(answered.operations), func(candidate *operation) bool { return !candidate.isFinal })
 }
 
 // isFencedByOtherChannel reports whether refusal, with which the ledger has not run refused, stands for a permanent refusal

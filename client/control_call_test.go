@@ -1,7 +1,9 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
+	"sync"
 	"testing"
 	"time"
 
@@ -23,6 +25,26 @@ func TestInboxCallDoesNotWaitBehindARateLimitedCall(t *testing.T) {
 		defer cancel()
 		if err := sdk.CommitInbox(ctx, "A", 1); err != nil {
 			t.Errorf("CommitInbox returned %v, expected no error", err)
+		}
+	})
+}
+
+func TestCallFailsOnlyIfItExceedsTheBudgetAlone(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		const callCount, maxCallBytes = 200, 100
+		ledger, sdk := startFakeLedger(t, func(*ir.ClientTransaction) fault { return fault{maxCallBytes: maxCallBytes} })
+		var calls sync.WaitGroup
+		for index := range callCount {
+			calls.Go(func() {
+				input := make([]byte, index+1)
+				result, err := sdk.Call(t.Context(), "A", client.Call{Application: "governance", Input: input})
+				if len(input) > maxCallBytes && ir.GetCode(err) != ir.CodeTooLarge || len(input) <= maxCallBytes && !bytes.Equal(result.Output, input) {
+					t.Errorf("a call of %d bytes has an output of %d bytes and the error %v", len(input), len(result.Output), err)
+				}
+			})
+		}
+		if calls.Wait(); ledger.callCount.Load() != maxCallBytes {
+			t.Errorf("%d calls have run, expected %d", ledger.callCount.Load(), maxCallBytes)
 		}
 	})
 }

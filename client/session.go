@@ -229,8 +229,7 @@ func (p *Producer) handleResponse(s *session, response *hopgatev1.SubmitStreamRe
 	var finished []*operation
 	// Under the same lock, because the next transaction acknowledges the refusals of the answered ones.
 	for _, answered := range p.window.popAnswered() {
-		p.recordAnswer(answered)
-		finished = append(finished, answered.operations...)
+		finished = append(finished, p.recordAnswer(answered)...)
 	}
 	if len(finished) > 0 {
 		p.requeueRateLimited()
