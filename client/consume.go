@@ -14,6 +14,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/timeutil"
 	"github.com/fallowmere/hopgate/ir"
 	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 const (
@@ -24,6 +25,8 @@ const (
 	// A worker calls the ledger commitInterval after its last call if it has advanced, and otherwise after at most
 	// maxRenewalInterval, which bounds how late it learns of a new or dead worker.
 	commitInterval, maxRenewalInterval = 100 * time.Millisecond, time.Second
+	// maxTickFactor times a ledger's block interval is the longest time between its ticks.
+	maxTickFactor = 4
 )
 
 var (
@@ -38,7 +41,8 @@ var (
 // ConsumeOptions configure a worker. The zero value is valid.
 type ConsumeOptions struct {
 	// WorkerTimeout, plus twice the ledger's finality delay, is how long after the last sign of this worker the others
-	// take over its partitions. It is from 1 s to 1 h, and does not limit the handler's time.
+	// take over its partitions. It is from 1 s to 1 h, and does not limit the handler's time. The lease is longer
+	// on a ledger that answers too slowly to renew it.
 	WorkerTimeout time.Duration
 	// StopAtEnd returns once the group has committed the entry that was the newest at the start. A failed call of the
 	// ledger is then an error, and is not repeated.
@@ -78,8 +82,6 @@ func (c *Client) Consume(ctx context.Context, ledgerName, group string, options 
 	}
 	w := &groupWorker{
 		client: c, ledger: ledger, ledgerName: ledgerName, group: group, name: rand.Text(), options: options, handle: handle,
-		// The answers of two consecutive calls each take a finality delay.
-		leaseTimeout: options.WorkerTimeout + 2*c.Registry().GetLedger(ledger).FinalityDelay.Std(),
 	}
 	for err = errRejoin; err == errRejoin; { //nolint:errorlint // An error of handle must not match.
 		err = w.runLease(ctx)
@@ -102,7 +104,9 @@ type groupWorker struct {
 	ledgerName, group, name string
 	options                 ConsumeOptions
 	handle                  func(GroupEntry) error
-	leaseTimeout            time.Duration
+	// leaseTimeout is that of the last join, and callDurations has those of the last two answered calls.
+	leaseTimeout  time.Duration
+	callDurations [2]time.Duration
 
 	// lease is 0 before the first join, and end the cursor of the newest entry at that join.
 	lease, end uint64
@@ -124,6 +128,15 @@ func newLeaseExpiry(timeout time.Duration) leaseExpiry {
 func (e *leaseExpiry) hasPassed() bool {
 	now := time.Now()
 	return now.After(e.monotonic) || now.After(e.wall)
+}
+
+// computeLeaseTimeout returns a timeout that lasts from the start of one call to the answer of the next. One slow call, as
+// during a failover, does not raise it.
+func (w *groupWorker) computeLeaseTimeout() time.Duration {
+	record := w.client.Registry().GetLedger(w.ledger)
+	finalityDelay, blockInterval := record.FinalityDelay.Std(), cmp.Or(record.BlockInterval, registry.DefaultBlockInterval).Std()
+	callDuration := max(finalityDelay+maxTickFactor*blockInterval, slices.Min(w.callDurations[:]))
+	return max(w.options.WorkerTimeout+2*finalityDelay, w.options.WorkerTimeout/2+2*callDuration)
 }
 
 func (w *groupWorker) buildCall(action inbox.Action) inbox.GroupCall {
@@ -157,10 +170,11 @@ func (w *groupWorker) getJoinTimeout() time.Duration {
 // renewLease repeats call, a join or a commit, until the ledger has decided it.
 func (w *groupWorker) renewLease(ctx context.Context, call inbox.GroupCall) (inbox.GroupResult, error) {
 	for {
-		expiresAt := newLeaseExpiry(w.leaseTimeout)
+		startedAt, expiresAt := time.Now(), newLeaseExpiry(w.leaseTimeout)
 		result, err := w.sendCall(ctx, call)
 		if err == nil {
 			w.expiresAt.Store(&expiresAt)
+			w.callDurations = [2]time.Duration{w.callDurations[1], time.Since(startedAt)}
 			return result, nil
 		}
 		isTransient := errors.Is(err, ErrUnknownFate) || slices.Contains(transientCodes, ir.GetCode(err))
@@ -177,6 +191,7 @@ func (w *groupWorker) renewLease(ctx context.Context, call inbox.GroupCall) (inb
 
 // runLease joins the group, and processes entries until it returns errRejoin or the worker's last error.
 func (w *groupWorker) runLease(ctx context.Context) error {
+	w.leaseTimeout = w.computeLeaseTimeout()
 	result, err := w.renewLease(ctx, w.buildCall(inbox.ActionJoin))
 	if err != nil {
 		return err
@@ -246,7 +261,7 @@ func (w *groupWorker) checkResult(result inbox.GroupResult) error {
 	switch {
 	case w.options.StopAtEnd && result.Committed >= w.end:
 		return errEndOfInbox
-	case result.ShouldRejoin:
+	case result.ShouldRejoin, w.computeLeaseTimeout() < w.leaseTimeout/2: // A longer lease only delays a takeover.
 		return errRejoin
 	}
 	return nil

@@ -733,8 +733,8 @@ export class Client {
       call: (input) => this.call(ledger, "inbox", input),
       follow: (buildRequest, signal) => this.#follow(ledger, "FollowInbox", buildRequest, signal),
       isClosed: () => this.#closer.signal.aborted,
-      startLeaseKeeper: (group, leaseTimeoutMs) =>
-        new LeaseKeeper({ directory: this.directory, options: { ...this.timeouts, name: this.credentials.name }, ledger, group, leaseTimeoutMs }),
+      startLeaseKeeper: (group) =>
+        new LeaseKeeper({ directory: this.directory, options: { ...this.timeouts, name: this.credentials.name }, ledger, group }),
     };
   }
 
@@ -747,8 +747,8 @@ export class Client {
    * together with its effect, and skip an ID that is stored.
    */
   async consume(ledger: string, group: string, handle: (entry: GroupEntry) => unknown, options: ConsumeOptions = {}): Promise<void> {
-    const { finality_delay_ms } = await this.#resolve(ledger, (registry) => registry.resolveLedger(ledger));
-    await new GroupWorker(this.#connectInbox(ledger), group, handle, options, finality_delay_ms).run();
+    const record = await this.#resolve(ledger, (registry) => registry.resolveLedger(ledger));
+    await new GroupWorker(this.#connectInbox(ledger), group, handle, options, record).run();
   }
 
   /** Adds a consumer group that starts at the oldest retained entry, unless it exists. Returns the cursor behind which the group continues. */

@@ -2,6 +2,7 @@
 import { randomUUID } from "node:crypto";
 import { setImmediate, setTimeout as sleep } from "node:timers/promises";
 import { checkRule, HopgateError, quoteText } from "../verifier/errors.js";
+import type { Ledger } from "../verifier/records.js";
 import { decodeText } from "../verifier/wire.js";
 import { isRetryable, UnknownFateError } from "./failover.js";
 import { checkKeys } from "./input.js";
@@ -14,12 +15,15 @@ const COMMIT_INTERVAL_MS = 100;
 const MAX_RENEWAL_INTERVAL_MS = 1000;
 /** How long a synchronous handler may keep the event loop, which the commits need, beyond its current entry. */
 const MAX_BUSY_MS = 5;
+const DEFAULT_BLOCK_INTERVAL_MS = 70;
+/** This times a ledger's block interval is the longest time between its ticks. */
+const MAX_TICK_FACTOR = 4;
 const TRANSIENT_CODES = ["backlog_full", "paused", "rolled_back", "transaction_expired"];
 
 export interface ConsumeOptions {
   /**
    * This, plus twice the ledger's finality delay, is how long after the last sign of this worker the others take over its partitions. It is from
-   * 1,000 to 3,600,000, and does not limit the handler's time. The default is 10,000.
+   * 1,000 to 3,600,000, and does not limit the handler's time. The default is 10,000. The lease is longer on a ledger that answers too slowly to renew it.
    */
   workerTimeoutMs?: number;
   /** Resolves once the group has committed the entry that was the newest at the start. A failed call of the ledger then rejects. */
@@ -56,7 +60,7 @@ export interface InboxConnection {
   call(input: string): Promise<CallResult>;
   follow(buildRequest: () => object, signal: AbortSignal): AsyncIterable<Responses["FollowInbox"]>;
   isClosed(): boolean;
-  startLeaseKeeper(group: string, leaseTimeoutMs: number): LeaseKeeper;
+  startLeaseKeeper(group: string): LeaseKeeper;
 }
 
 function isRefusal(error: unknown, prefix: string): boolean {
@@ -84,7 +88,11 @@ export async function callGroup(inbox: InboxConnection, call: GroupCall): Promis
 export class GroupWorker {
   readonly #name = randomUUID();
   readonly #renewalIntervalMs: number;
-  readonly #leaseTimeoutMs: number;
+  readonly #workerTimeoutMs: number;
+  /** The timeout of the last join. */
+  #leaseTimeoutMs = 0;
+  /** The durations of the last two answered calls. */
+  #callDurationsMs: [number, number] = [0, 0];
   /** 0 before the first join. */
   #lease = 0;
   /** The cursor of the newest entry at the first join. */
@@ -99,7 +107,7 @@ export class GroupWorker {
     private readonly group: string,
     private readonly handle: (entry: GroupEntry) => unknown,
     private readonly options: ConsumeOptions,
-    finalityDelayMs: number,
+    private readonly ledger: Pick<Ledger, "finality_delay_ms" | "block_interval_ms">,
   ) {
     checkKeys("the options", options, ["workerTimeoutMs", "stopAtEnd", "signal"]);
     checkRule(typeof (handle as unknown) === "function", "invalid_argument", "handle must be a function");
@@ -107,9 +115,16 @@ export class GroupWorker {
     const isValid = Number.isInteger(workerTimeoutMs) && workerTimeoutMs >= 1000 && workerTimeoutMs <= 3_600_000;
     checkRule(isValid, "invalid_argument", `workerTimeoutMs is ${quoteText(String(workerTimeoutMs))}, expected an integer from 1000 to 3600000`);
     this.#renewalIntervalMs = Math.min(workerTimeoutMs / 4, MAX_RENEWAL_INTERVAL_MS);
-    // The answers of two consecutive calls each take a finality delay.
-    this.#leaseTimeoutMs = workerTimeoutMs + 2 * finalityDelayMs;
-    this.#keeper = inbox.startLeaseKeeper(group, this.#leaseTimeoutMs);
+    this.#workerTimeoutMs = workerTimeoutMs;
+    this.#keeper = inbox.startLeaseKeeper(group);
+  }
+
+  /** Returns a timeout that lasts from the start of one call to the answer of the next. One slow call, as during a failover, does not raise it. */
+  #computeLeaseTimeout(): number {
+    const { finality_delay_ms, block_interval_ms } = this.ledger;
+    const tickMs = MAX_TICK_FACTOR * (block_interval_ms || DEFAULT_BLOCK_INTERVAL_MS);
+    const callMs = Math.max(finality_delay_ms + tickMs, Math.min(...this.#callDurationsMs));
+    return Math.max(this.#workerTimeoutMs + 2 * finality_delay_ms, Math.ceil(this.#workerTimeoutMs / 2) + 2 * callMs);
   }
 
   async run(): Promise<void> {
@@ -133,7 +148,8 @@ export class GroupWorker {
       const startedAt = readClocks();
       try {
         const result = await callGroup(this.inbox, call);
-        this.#keeper.recordRenewal(result.lease ?? this.#lease, startedAt);
+        this.#keeper.recordRenewal(result.lease ?? this.#lease, this.#leaseTimeoutMs, startedAt);
+        this.#callDurationsMs = [this.#callDurationsMs[1], Number(readClocks().monotonic - startedAt.monotonic)];
         return result;
       } catch (error) {
         const isTransient = error instanceof UnknownFateError || (error instanceof HopgateError && TRANSIENT_CODES.includes(error.code));
@@ -146,11 +162,13 @@ export class GroupWorker {
   /** Reports whether the worker must stop reading. */
   #applyResult({ committed, should_rejoin = false }: GroupResult): boolean {
     this.#isAtEnd ||= Boolean(this.options.stopAtEnd) && committed >= this.#end;
-    return this.#isAtEnd || should_rejoin;
+    // A lease that is longer than necessary delays a takeover.
+    return this.#isAtEnd || should_rejoin || this.#computeLeaseTimeout() < this.#leaseTimeoutMs / 2;
   }
 
   /** Joins the group, and processes entries until the worker needs a new lease. */
   async #runLease(): Promise<void> {
+    this.#leaseTimeoutMs = this.#computeLeaseTimeout();
     const join = { ...this.#buildCall("join"), worker: this.#name, timeout_ms: this.#leaseTimeoutMs };
     const result = await this.#renewLease(join, this.options.signal);
     const { lease = 0 } = result;

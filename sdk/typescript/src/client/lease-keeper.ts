@@ -3,7 +3,7 @@ import { Worker } from "node:worker_threads";
 import type { ClientOptions } from "./client.js";
 
 /** The indices of the values that both threads share. The lease is 0 before the first join. */
-export const [LEASE, EXPIRES_AT, WALL_EXPIRES_AT] = [0, 1, 2];
+export const [LEASE, EXPIRES_AT, WALL_EXPIRES_AT, TIMEOUT_MS] = [0, 1, 2, 3];
 
 /** The input of lease-thread.ts. */
 export interface LeaseThreadData {
@@ -11,7 +11,6 @@ export interface LeaseThreadData {
   options: ClientOptions;
   ledger: string;
   group: string;
-  leaseTimeoutMs: number;
   shared: BigInt64Array;
 }
 
@@ -33,9 +32,10 @@ export function getRemainingMs({ shared }: LeaseThreadData): number {
 }
 
 /** Records that the ledger has renewed the lease for a call that began at `startedAt`. */
-export function recordRenewal({ shared, leaseTimeoutMs }: LeaseThreadData, startedAt: ClockReading): void {
-  Atomics.store(shared, EXPIRES_AT, startedAt.monotonic + BigInt(leaseTimeoutMs));
-  Atomics.store(shared, WALL_EXPIRES_AT, startedAt.wall + BigInt(leaseTimeoutMs));
+export function recordRenewal({ shared }: LeaseThreadData, startedAt: ClockReading): void {
+  const timeoutMs = Atomics.load(shared, TIMEOUT_MS);
+  Atomics.store(shared, EXPIRES_AT, startedAt.monotonic + timeoutMs);
+  Atomics.store(shared, WALL_EXPIRES_AT, startedAt.wall + timeoutMs);
 }
 
 /** The lease of one worker, and a thread that renews it whenever the worker is late with that. */
@@ -44,7 +44,7 @@ export class LeaseKeeper {
   readonly #thread: Worker | undefined;
 
   constructor(data: Omit<LeaseThreadData, "shared">) {
-    this.#data = { ...data, shared: new BigInt64Array(new SharedArrayBuffer(24)) };
+    this.#data = { ...data, shared: new BigInt64Array(new SharedArrayBuffer(32)) };
     // Without the thread, the worker still renews its lease between entries.
     try {
       this.#thread = new Worker(new URL("lease-thread.js", import.meta.url), { workerData: this.#data, execArgv: [] });
@@ -54,7 +54,8 @@ export class LeaseKeeper {
     }
   }
 
-  recordRenewal(lease: number, startedAt: ClockReading): void {
+  recordRenewal(lease: number, timeoutMs: number, startedAt: ClockReading): void {
+    Atomics.store(this.#data.shared, TIMEOUT_MS, BigInt(timeoutMs));
     recordRenewal(this.#data, startedAt);
     Atomics.store(this.#data.shared, LEASE, BigInt(lease));
   }

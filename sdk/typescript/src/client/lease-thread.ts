@@ -2,15 +2,18 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { workerData } from "node:worker_threads";
 import type { Client } from "./client.js";
-import { getRemainingMs, LEASE, type LeaseThreadData, readClocks, recordRenewal } from "./lease-keeper.js";
+import { getRemainingMs, LEASE, type LeaseThreadData, readClocks, recordRenewal, TIMEOUT_MS } from "./lease-keeper.js";
+
+const JOIN_POLL_INTERVAL_MS = 100;
 
 const data = workerData as LeaseThreadData;
+const getTimeoutMs = () => Number(Atomics.load(data.shared, TIMEOUT_MS));
 let client: Client | undefined;
 
 for (;;) {
-  await sleep(Math.min(data.leaseTimeoutMs / 8, 1000));
+  await sleep(Math.min(getTimeoutMs() / 8, 1000) || JOIN_POLL_INTERVAL_MS);
   const lease = Atomics.load(data.shared, LEASE);
-  if (lease === 0n || getRemainingMs(data) > (data.leaseTimeoutMs * 2) / 3) continue;
+  if (lease === 0n || getRemainingMs(data) > (getTimeoutMs() * 2) / 3) continue;
   try {
     client ??= await (await import("./client.js")).Client.open(data.directory, data.options);
     const startedAt = readClocks();
