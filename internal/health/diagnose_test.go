@@ -87,6 +87,15 @@ func (o observation) stallLink(remaining time.Duration) {
 	o.Ledgers["B"].Overview.Inbound = []*hopgatev1.InboundLink{{Link: link, WindowEnd: windowEnd}}
 }
 
+// delayBusyLink gives A->B the batches of the last 100 s, one per second, of which B has accepted acceptedCount.
+func (o observation) delayBusyLink(acceptedCount uint64) {
+	o.stallLink(time.Second)
+	outbound := o.Ledgers["A"].Overview.Outbound[0]
+	outbound.Next, outbound.OldestTime = 101, timestamppb.New(o.Time.Add(-100*time.Second))
+	inbound := o.Ledgers["B"].Overview.Inbound[0]
+	inbound.Cursor, inbound.AcceptedAt = acceptedCount, timestamppb.New(o.Time)
+}
+
 func (o observation) addRefusal(code ir.Code, age time.Duration) {
 	ledger := o.Ledgers["B"]
 	ledger.Refusals = []client.Refusal{{Code: code, Time: o.Time.Add(-age), Link: &client.Link{From: "A", To: "B"}}}
@@ -161,6 +170,10 @@ func TestDiagnose(t *testing.T) {
 				{Stage: "rate_limit", Ledger: "A", Link: o.Registry.GetOutbound(1)[0].ID, To: "B", Limit: 50},
 			}
 		}, []string{"degraded ledger B: congested", "degraded link A->B (light_client): congested"}},
+		{"an extended window explains a link that delivers", func(o observation) { o.delayBusyLink(5) },
+			[]string{"degraded link A->B (light_client): window_extended"}},
+		{"an open window does not explain a cursor that stays away", func(o observation) { o.delayBusyLink(40) },
+			[]string{"stuck link A->B (light_client): relay_late"}},
 		{"a window that has ended explains nothing", func(o observation) { o.stallLink(-time.Minute) },
 			[]string{"stuck link A->B (light_client): relay_late"}},
 		{"a firewall before every transport port blames no process", func(o observation) {

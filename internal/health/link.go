@@ -10,12 +10,16 @@ import (
 	"github.com/fallowmere/hopgate/client"
 	"github.com/fallowmere/hopgate/internal/probe"
 	"github.com/fallowmere/hopgate/ir"
+	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
 	"github.com/fallowmere/hopgate/protocol/optimistic"
 	"github.com/fallowmere/hopgate/registry"
 )
 
 // minFailureAge is how long a relayer's error must last to count as a cause. An election is shorter.
 const minFailureAge = 5 * time.Second
+
+// maxReleaseLag is how long a cursor may take to return beyond the finality delays. Relayers send one about every 5 s.
+const maxReleaseLag = 15 * time.Second
 
 // diagnoseLinks returns a finding for each link out of sender, and fills linkFaults.
 func (d *diagnosis) diagnoseLinks(sender *registry.Ledger) (findings []Finding) {
@@ -61,7 +65,8 @@ func (d *diagnosis) diagnoseLink(profile *registry.Profile) Finding {
 		)
 	}
 	if outbound.GetStalled() {
-		if inbound.GetWindowEnd() != nil && inbound.Cursor < outbound.First {
+		maxLag := maxReleaseLag + profile.To.FinalityDelay.Std() + profile.From.FinalityDelay.Std()
+		if inbound.GetWindowEnd() != nil && d.estimateReleaseLag(outbound, inbound) < maxLag {
 			problem = cmp.Or(problem, d.findExtendedWindow(profile, inbound.WindowEnd.AsTime()))
 		}
 		problem = cmp.Or(problem, d.diagnoseSlowDisks(profile.To), d.diagnoseSlowDisks(profile.From),
@@ -86,6 +91,16 @@ func (d *diagnosis) diagnoseLink(profile *registry.Profile) Finding {
 			formatCount(outbound.Next-outbound.First, "batch", "batches"), outbound.Bytes)
 	}
 	return finding
+}
+
+// estimateReleaseLag returns for how long the receiver has accepted batches that the sender still holds, if they were
+// sent at an even rate.
+func (d *diagnosis) estimateReleaseLag(outbound *hopgatev1.OutboundLink, inbound *hopgatev1.InboundLink) time.Duration {
+	if inbound.Cursor < outbound.First {
+		return 0
+	}
+	acceptedShare := float64(inbound.Cursor+1-outbound.First) / float64(max(outbound.Next-outbound.First, 1))
+	return max(time.Duration(acceptedShare*float64(d.Time.Sub(outbound.OldestTime.AsTime()))), d.Time.Sub(inbound.AcceptedAt.AsTime()))
 }
 
 func describeFreeze(profile *registry.Profile, reason string) *Problem {

@@ -57,3 +57,5 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [The explorer's overhead omitted the destination's commit](overhead-omits-the-destinations-commit.md) | `TestOverheadIncludesTheDestinationsApplyLag` |
 | [Reports and remedies that named another cause](remedies-for-another-cause.md) | `TestLostPingsOfAProcessThatWaitsForACoreAdviseCPUFirst` |
 | [A million closed channels delayed every diagnosis](closed-channels-delay-every-diagnosis.md) |  |
+| [`health` blamed the relayers for an extended window if the link delivered](extended-window-of-a-busy-link.md) | `TestDiagnose` |
+| [A full link was reported as a partition](full-link-is-reported-as-a-partition.md) | `TestFullLinkIsNotReportedAsAPartition` |

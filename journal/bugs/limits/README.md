@@ -25,3 +25,5 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [After an outage of an unrelated link, an overload was limited late, and messages expired](unrelated-outage-delays-limit.md) | `TestUnrelatedOutageDoesNotDelayALimit` |
 | [After claims were voided, the source refused sends for an idle link](voided-claims-make-the-source-refuse.md) | `TestVoidedClaimsMakeTheSourceRefuseNothing` |
 | [Agents restarted their search for a leader with every request](agents-restart-their-search-for-a-leader.md) | `TestRelayersConnectOnlyToTheLeadersOfTheirLinks` |
+| [Both relayers delivered for a saturated ledger](both-relayers-deliver-for-a-saturated-ledger.md) | `TestOneRelayerDeliversForASaturatedLedger` |
+| [A producer with RefuseWhenOverloaded accepted 5 to 25 s of backlog](refusing-producer-accepts-seconds-of-backlog.md) | `TestProducerThatRefusesWhenOverloadedAcceptsWhatItsLeaderAdmitsInASecond` |
