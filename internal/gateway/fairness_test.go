@@ -7,7 +7,6 @@ import (
 	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/apps/inbox"
 	"github.com/fallowmere/hopgate/internal/gateway/gatewaytest"
-	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/routing"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -118,21 +117,23 @@ func TestSenderAtItsShareOfTheInboxLeavesRoom(t *testing.T) {
 	expectEqual(t, "the execution count", f.Finish(ir.Minute).Executed, 151)
 }
 
-func TestKnownIssueOneBatchExceedsTheRateLimitOfItsLink(t *testing.T) {
+func TestNoBatchExceedsTheRateLimitOfItsLink(t *testing.T) {
 	f := newFixture(t)
 	f.reviseLink("hub", "beta", func(link *registry.Link) { link.RateLimit = 5 })
 	f.alpha.Send(1024, newPinnedSend(0))
 	f.Run(2 * ir.Second)
-	knownissue.Expect(t, f.beta.GetOverview(f.Now).Totals.Executed > 15, "a batch passes a rate limit as a whole")
+	expectEqual(t, "whether over 15 messages have executed", f.beta.GetOverview(f.Now).Totals.Executed > 15, false)
+	expectEqual(t, "the execution count", f.Finish(5*ir.Minute).Executed, 1024)
+	expectEqual(t, "the retry count", f.alpha.GetOverview(f.Now).Totals.Retried, 0)
 }
 
-func TestKnownIssueSmallBatchesPassALinkInDebt(t *testing.T) {
+func TestSmallBatchesAfterALargeTransactionKeepTheRateLimit(t *testing.T) {
 	f := newFixture(t)
 	f.reviseLink("hub", "beta", func(link *registry.Link) { link.RateLimit = 20 })
 	f.alpha.IgnoresLimits = true
 	f.alpha.Execute(repeatSend(100, newPinnedSend(0))...)
 	f.runLoad(4*ir.Second, 10, newPinnedSend(0))
-	knownissue.Expect(t, f.beta.GetOverview(f.Now).Totals.Executed > 120, "a link carries more than its rate limit after a large batch")
+	expectEqual(t, "whether over 120 messages have executed", f.beta.GetOverview(f.Now).Totals.Executed > 120, false)
 }
 
 func TestTransactionAboveARateLimitDelaysOnlyItsClient(t *testing.T) {
@@ -143,7 +144,7 @@ func TestTransactionAboveARateLimitDelaysOnlyItsClient(t *testing.T) {
 	f.expectOnlyHeavyClientIsDelayed(send, send)
 }
 
-func TestKnownIssueSeveralSourcesExceedARateLimitedLink(t *testing.T) {
+func TestBurstsOfSeveralSourcesLeaveTimeForAnotherClient(t *testing.T) {
 	t.Parallel()
 	f, send := newBudgetFixture(t, 1), newSizedSend(gamma, 0)
 	f.reviseLink("beta", "gamma", func(link *registry.Link) { link.RateLimit = 50 })
@@ -151,7 +152,7 @@ func TestKnownIssueSeveralSourcesExceedARateLimitedLink(t *testing.T) {
 		f.sendHeavy(250, send)
 	}
 	verdict := f.sendWithTimeout(*send, f.getPromptTimeout(send))
-	knownissue.Expect(t, verdict == ir.VerdictExpired, "the first bursts of several sources expire another client's message")
+	expectEqual(t, "the other client's verdict", verdict, ir.VerdictExecuted)
 }
 
 // submitKeyedSends offers 128 of them per second for 8 s. Only an earlier SDK signs them without a scope.

@@ -93,6 +93,8 @@ func (r *Replica) GetMedianUtilization() float64 {
 // machineWake is the machine's GetNextWake after the block with the time readAt.
 type machineWake struct {
 	dueAt, readAt ir.Time
+	// expectedAt is the block time at the admission of the last transaction with Timing.LeavesWork.
+	expectedAt ir.Time
 	// regularWork is the Result.Work of the last applied regular block.
 	regularWork int
 }
@@ -160,7 +162,7 @@ func (p *proposer) getEmptyBlockDeadline() time.Duration {
 	case r.clock.HasUnsavedStep() || p.witnesses.NeedsServiceBlock() || p.witnesses.HasUnannouncedMember():
 		return p.scheduler.GetContinuationDeadline()
 	case p.witnesses.IsWaiting():
-	case p.wake.isWorkLeftOver():
+	case p.wake.isWorkLeftOver() || p.wake.readAt < p.wake.expectedAt:
 		// More blocks do not help a replica that cannot keep up with them.
 		if r.getApplyLag() > maxClientApplyLag {
 			return eventloop.Never

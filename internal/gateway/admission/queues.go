@@ -76,6 +76,19 @@ func (c *Controller) predictSend(client string, send *ir.Send) pathLoad {
 	return pathLoad{path: c.predictPath(client, send), count: 1, cost: congestion.GetCost(len(send.Payload))}
 }
 
+func (c *Controller) predictLoads(transaction *ir.ClientTransaction) (paths pathLoads, hasCall bool) {
+	for _, operation := range transaction.Operations {
+		switch operation := operation.(type) {
+		case *ir.Send:
+			paths.addLoad(c.predictSend(transaction.Sender, operation))
+		case *ir.Call:
+			paths.addLoads(c.view.queues.lastCalls[callKey{transaction.Sender, operation.Application}], 1)
+			hasCall = true
+		}
+	}
+	return paths, hasCall
+}
+
 // admitLoads refuses a new transaction whose client is over its rate at a queue ahead, and otherwise counts it. The
 // transaction's sequence then stays unused, so no later one of its producer is admitted and no channel gets a gap.
 // One that isInLog is not refused, and counts only if the source shares rate limits.
@@ -83,17 +96,8 @@ func (c *Controller) admitLoads(transaction *ir.ClientTransaction, now ir.Time, 
 	if !c.parts.Block.HasRulesV4() || isInLog && !c.parts.Paths.SharesRateLimits() {
 		return nil
 	}
-	view, client, hasCall := &c.view.queues, transaction.Sender, false
-	var paths pathLoads
-	for _, operation := range transaction.Operations {
-		switch operation := operation.(type) {
-		case *ir.Send:
-			paths.addLoad(c.predictSend(client, operation))
-		case *ir.Call:
-			paths.addLoads(view.lastCalls[callKey{client, operation.Application}], 1)
-			hasCall = true
-		}
-	}
+	view, client := &c.view.queues, transaction.Sender
+	paths, hasCall := c.predictLoads(transaction)
 	loads := c.listLoads(paths)
 	var refusal *congestion.Refusal
 	if !isInLog {

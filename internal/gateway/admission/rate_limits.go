@@ -1,7 +1,10 @@
 package admission
 
 import (
+	"slices"
+
 	"github.com/fallowmere/hopgate/internal/congestion"
+	"github.com/fallowmere/hopgate/internal/gateway/retry"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -20,6 +23,29 @@ func (c *Controller) ChargeRateLimits(client string, sent []ir.MessageID) {
 			}
 		}
 	}
+}
+
+// RaiseDebts counts the messages that wait for the pace of a rate limit as their owners' debts, which the leader has
+// repaid at the whole limit. The counts are one finality delay old, and one more second of the limit is free, so the
+// resends of a light client cause no refusal.
+func (c *Controller) RaiseDebts(counts map[retry.LimitedBacklog]uint64) {
+	freeSeconds := (c.parts.Block.Ledger.FinalityDelay + ir.Second).Std().Seconds()
+	for backlog, count := range counts {
+		profile := c.parts.Block.Registry.GetProfile(backlog.Link)
+		load := newRateLimitLoad(profile, float64(count)-freeSeconds*float64(profile.Link.RateLimit))
+		c.view.queues.limits.RaiseDebt(backlog.Owner, load, max(c.view.now, c.parts.Block.Time))
+	}
+}
+
+// exceedsBurst reports whether the source is expected to withhold messages of transaction for a rate limit.
+func (c *Controller) exceedsBurst(transaction *ir.ClientTransaction) bool {
+	if !c.parts.Block.HasRulesV5() || !c.parts.Paths.SharesRateLimits() {
+		return false
+	}
+	paths, _ := c.predictLoads(transaction)
+	return slices.ContainsFunc(c.listLoads(paths), func(load congestion.Load) bool {
+		return load.Kind == congestion.KindRateLimit && load.Cost > max(float64(load.RateLimit/retry.BurstDivisor), 1)
+	})
 }
 
 func newRateLimitLoad(profile *registry.Profile, count float64) congestion.Load {

@@ -76,6 +76,8 @@ type Stream struct {
 type Scheduler struct {
 	// ObserveResend, if set, gets each resend. It must change no replicated state.
 	ObserveResend func(path ir.Path, payloadSize int)
+	// ObserveBacklogs, if set, gets the message counts after a block's resends. It must change no replicated state.
+	ObserveBacklogs func(counts map[LimitedBacklog]uint64)
 
 	block *block.Context
 	state *State
@@ -131,6 +133,7 @@ func (s *Scheduler) RunTimers() {
 	if s.state.ResendAt != 0 {
 		s.resendMessages()
 	}
+	s.countBacklogs()
 	for _, stream := range s.streams {
 		s.dropIdleGroups(stream)
 	}

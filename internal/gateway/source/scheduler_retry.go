@@ -44,6 +44,11 @@ func (s *Source) SetResendObserver(observe func(path ir.Path, payloadSize int)) 
 	s.retry.ObserveResend = observe
 }
 
+// SetBacklogObserver sets retry.Scheduler.ObserveBacklogs.
+func (s *Source) SetBacklogObserver(observe func(counts map[retry.LimitedBacklog]uint64)) {
+	s.retry.ObserveBacklogs = observe
+}
+
 // ListSuspectedLinks returns the links that the source avoids because of its own timeouts.
 func (s *Source) ListSuspectedLinks(now ir.Time) []ir.LinkID { return s.retry.ListSuspectedLinks(now) }
 
@@ -68,7 +73,7 @@ func (s retryScheduler) checkOutbox(g group, size uint64) *ir.Error {
 		return ir.Errorf(ir.CodeBacklogFull, "resends of %q wait for its share of the outbox of %s; retry when the link has drained",
 			g.Owner, s.block.Registry.FormatLink(link))
 	}
-	return s.links.CheckOutboundShare(link, g.Owner, size)
+	return s.links.CheckOutboundShare(link, g.Owner, size+s.retry.GetExcessBytes(g.Owner, g.Route.Path))
 }
 
 func (s retryScheduler) selectFirstPath(send *plannedSend) ir.Path {
