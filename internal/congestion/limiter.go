@@ -22,6 +22,8 @@ const (
 	initialFraction = 0.7
 	// No limit is below freeRate, divided by floorBase for each second of delay, or below minRate.
 	freeRate, floorBase, minRate = 1024.0, 8.0, 4.0
+	// maxFloorFraction is the highest floor, as a part of a link's rate limit.
+	maxFloorFraction = 1.0 / 8
 	// Without a queue a limit grows, by probeRate per second after one response time, and ever faster. That time is drainTime
 	// plus at most maxProbeDelay: the reach, and probeAgeFraction of the time for which the overload has lasted.
 	probeRate, maxProbeDelay, probeAgeFraction = 0.15, 6.0, 0.5
@@ -49,6 +51,8 @@ type limiter struct {
 	addedAt ir.Time
 	// receiver is the ledger at the end of a KindLink, once the source has sent over it.
 	receiver ir.LedgerID
+	// rateLimit is that of the link of a KindLink, or 0.
+	rateLimit uint32
 	// baseline is the part of the delay that the load has not caused: the backlog of a stop, or what a limit failed to remove.
 	baseline float64
 	plateau  plateau
@@ -134,13 +138,21 @@ func (l *limiter) adjustRate(delay float64, now ir.Time) {
 	excess := max(l.admitted.total-l.getServedCost(point{now, delay})-l.capacity*(l.reach+l.getTarget()), 0)
 	rate := l.capacity + (shareTime*float64(l.hint.Share)-excess)/(drainTime+l.reach)
 	// A probe overshoots by its growth in one response time, so none starts while a queue is above the target.
-	floor, isLate := getFloor(delay-l.baseline), delay > l.getTarget()
+	floor, isLate := min(getFloor(delay-l.baseline), l.getMaxFloor()), delay > l.getTarget()
 	l.isAtFloor = isLate && rate < floor
 	if rate = max(rate, minFraction*l.capacity, floor); isLate || l.rate == 0 {
 		l.rate, l.lateAt = rate, now
 	} else {
 		l.rate = max(l.rate, rate)
 	}
+}
+
+// getMaxFloor keeps the floor below the known capacity of a link with a rate limit, which several sources would exceed.
+func (l *limiter) getMaxFloor() float64 {
+	if l.rateLimit == 0 {
+		return freeRate
+	}
+	return max(maxFloorFraction*float64(l.rateLimit), minRate)
 }
 
 func getFloor(delay float64) float64 { return max(freeRate*math.Pow(floorBase, -delay), minRate) }
@@ -193,7 +205,7 @@ func (l *limiter) advance(hasHint bool, now ir.Time) (isNeeded bool) {
 
 func (l *limiter) addLoad(client string, load Load, now ir.Time) {
 	if !l.isFixed {
-		l.receiver = load.Receiver
+		l.receiver, l.rateLimit = load.Receiver, load.RateLimit
 		l.estimator.addLoad(load, now)
 	}
 	if l.rate > 0 {

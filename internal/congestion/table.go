@@ -30,7 +30,7 @@ type Load struct {
 	Reach ir.Duration
 	// Receiver is the ledger at the end of the link, with KindLink.
 	Receiver ir.LedgerID
-	// RateLimit is set with KindRateLimit.
+	// RateLimit is that of the link, with KindRateLimit and KindLink.
 	RateLimit uint32
 }
 

@@ -220,7 +220,7 @@ func (c *Controller) listLoads(paths pathLoads) (loads []congestion.Load) {
 			addStage(congestion.KindClaim, profile.From.ID, link, profile.Link.ChallengeWindow)
 			if reach <= congestion.MaxReach {
 				queue := congestion.Queue{Kind: congestion.KindLink, Ledger: profile.From.ID, Link: link}
-				addLoad(congestion.Load{Queue: queue, Cost: load.cost, Reach: reach, Receiver: profile.To.ID})
+				addLoad(congestion.Load{Queue: queue, Cost: load.cost, Reach: reach, Receiver: profile.To.ID, RateLimit: profile.Link.RateLimit})
 			}
 			addLedger(profile.To)
 		}
