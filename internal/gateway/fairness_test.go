@@ -155,6 +155,40 @@ func TestBurstsOfSeveralSourcesLeaveTimeForAnotherClient(t *testing.T) {
 	expectEqual(t, "the other client's verdict", verdict, ir.VerdictExecuted)
 }
 
+func TestNewMessagesDoNotStarveTheExcessOfTheirClient(t *testing.T) {
+	f, send := newLimitedFixture(t, 20), newSizedSend(gamma, 0)
+	f.alpha.IgnoresLimits, f.HasLinkReports, send.Timeout = true, true, 10*ir.Second
+	ids := f.alpha.Send(100, send)
+	f.runLoad(12*ir.Second, 2, newSizedSend(gamma, 0))
+	f.Settle(ir.Minute)
+	f.expectVerdict(ir.VerdictExecuted, ids...)
+}
+
+func TestShortTimeoutPassesTheExcessOfItsClient(t *testing.T) {
+	f, send := newLimitedFixture(t, 20), newSizedSend(gamma, 0)
+	f.alpha.IgnoresLimits = true
+	f.alpha.Send(500, send)
+	expectEqual(t, "the verdict", f.sendWithTimeout(*send, f.getPromptTimeout(send)), ir.VerdictExecuted)
+}
+
+func TestExcessOfAnOrderedChannelKeepsItsOrderAndNeedsNoRetry(t *testing.T) {
+	f, send := newLimitedFixture(t, 50), newSizedSend(gamma, 0)
+	f.alpha.IgnoresLimits, send.Ordered = true, true
+	for range 3 {
+		f.alpha.Send(200, send)
+		f.Run(2 * ir.Second)
+	}
+	expectEqual(t, "the execution count", f.Finish(ir.Minute).Executed, 600)
+	expectEqual(t, "the retry count", f.alpha.GetOverview(f.Now).Totals.Retried, 0)
+}
+
+func TestRemovalOfARateLimitReleasesItsExcess(t *testing.T) {
+	f := newLimitedFixture(t, 2)
+	f.sendHeavy(1000, newSizedSend(gamma, 0))
+	f.reviseLink("beta", "gamma", func(link *registry.Link) { link.RateLimit = 0 })
+	expectEqual(t, "the execution count", f.Finish(10*ir.Second).Executed, 1000)
+}
+
 // submitKeyedSends offers 128 of them per second for 8 s. Only an earlier SDK signs them without a scope.
 func (f *fixture) submitKeyedSends(send *ir.Send, isScoped bool) {
 	for range 16 {
