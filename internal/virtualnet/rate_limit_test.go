@@ -7,6 +7,7 @@ import (
 
 	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/apps/inbox"
+	"github.com/fallowmere/hopgate/internal/longtest"
 	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/internal/virtualnet"
 	"github.com/fallowmere/hopgate/ir"
@@ -45,6 +46,7 @@ ledgers:
 }
 
 func TestHeavySourcesOnARateLimitedLinkExpireNoMessageOfALightOne(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const heavyCount, duration = 3, 40 * time.Second
 	for name, test := range map[string]struct {
 		transactionLength int
