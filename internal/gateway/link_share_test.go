@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 
@@ -76,4 +77,36 @@ func TestLinkShareRefusesNoSendOfAHandler(t *testing.T) {
 			expectEqual(t, "the count of messages to gamma", saved-f.hub.GetOverview(f.Now).Totals.Executed, expected)
 		})
 	}
+}
+
+func TestRepeatsOfKeysAddNoDebtAtARateLimit(t *testing.T) {
+	t.Parallel()
+	f := newBudgetFixture(t, 1)
+	sends := buildOperations(600, func(index int) *ir.Send { return addKey(newSizedSend(gamma, 0), strconv.Itoa(index)) })
+	f.alpha.Execute(sends...)
+	f.Settle(ir.Minute)
+	f.reviseLink("beta", "gamma", func(link *registry.Link) { link.RateLimit = 10 })
+	expectCode(t, f.submitAsAdministrator(sends...), "")
+	expectCode(t, f.submitAsAdministrator(append(sends, repeatSend(100, newSizedSend(gamma, 0))...)...), "")
+	expectCode(t, f.submitAsAdministrator(newSizedSend(gamma, 0)), ir.CodeRateLimited)
+}
+
+// submitAsAdministrator returns the refusal of a transaction at its admission, or waits for its response.
+func (f *fixture) submitAsAdministrator(operations ...ir.Operation) *ir.Error {
+	defer f.alpha.WaitForResponses()
+	transaction := ir.ClientTransaction{Producer: f.alpha.NewProducer(), Sequence: 1, IsScoped: true, Operations: operations}
+	return f.alpha.Submit(f.alpha.Sign(transaction), func(ir.Response) {})
+}
+
+func TestCallDoesNotWaitForTheDebtOfSends(t *testing.T) {
+	f := newLimitedFixture(t, 10)
+	remote := &ir.Call{Application: "script", Input: []byte("send:gamma:")}
+	local := &ir.Call{Application: "script", Input: []byte("set:key")}
+	expectCode(t, f.submitAsAdministrator(remote), "")
+	expectCode(t, f.submitAsAdministrator(repeatSend(600, newSizedSend(gamma, 0))...), "")
+	f.Run(ir.Second)
+	expectCode(t, f.submitAsAdministrator(local, newSizedSend(gamma, 0)), ir.CodeRateLimited)
+	expectCode(t, f.submitAsAdministrator(local), "")
+	expectCode(t, f.submitAsAdministrator(remote), "")
+	expectCode(t, f.submitAsAdministrator(remote), ir.CodeRateLimited)
 }

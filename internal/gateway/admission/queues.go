@@ -11,6 +11,9 @@ import (
 	"github.com/fallowmere/hopgate/registry"
 )
 
+// callRateDivisor limits the calls of a client that is in debt to a part of its rate.
+const callRateDivisor = 4
+
 // Paths is the part of source.Source that admission reads.
 type Paths interface {
 	PredictPath(client string, send *ir.Send) ir.Path
@@ -28,10 +31,15 @@ type queueView struct {
 	meters map[ir.LinkID]*congestion.Meter
 	// charged has what the pending transactions were charged under a limit, or for their calls.
 	charged map[transactionKey]pathLoads
+	// saved has the first message of each operation that the current transaction has run, while any is charged. The repeat
+	// of a key has a message in its result, and saves none.
+	saved []ir.MessageID
 	// resends has those of the current block.
 	resends pathLoads
 	// lastCalls has the sends of the last applied call of each client and application. They predict those of the next.
 	lastCalls map[callKey]pathLoads
+	// calledAt has the time of the last admitted call of each client and registered application.
+	calledAt map[callKey]ir.Time
 }
 
 type transactionKey struct {
@@ -76,14 +84,16 @@ func (c *Controller) predictSend(client string, send *ir.Send) pathLoad {
 	return pathLoad{path: c.predictPath(client, send), count: 1, cost: congestion.GetCost(len(send.Payload))}
 }
 
-func (c *Controller) predictLoads(transaction *ir.ClientTransaction) (paths pathLoads, hasCall bool) {
+// predictLoads returns the sends of transaction, with those of its calls if includesCalls.
+func (c *Controller) predictLoads(transaction *ir.ClientTransaction, includesCalls bool) (paths pathLoads, hasCall bool) {
 	for _, operation := range transaction.Operations {
 		switch operation := operation.(type) {
 		case *ir.Send:
 			paths.addLoad(c.predictSend(transaction.Sender, operation))
 		case *ir.Call:
-			paths.addLoads(c.view.queues.lastCalls[callKey{transaction.Sender, operation.Application}], 1)
-			hasCall = true
+			if hasCall = true; includesCalls {
+				paths.addLoads(c.view.queues.lastCalls[callKey{transaction.Sender, operation.Application}], 1)
+			}
 		}
 	}
 	return paths, hasCall
@@ -97,11 +107,15 @@ func (c *Controller) admitLoads(transaction *ir.ClientTransaction, now ir.Time, 
 		return nil
 	}
 	view, client := &c.view.queues, transaction.Sender
-	paths, hasCall := c.predictLoads(transaction)
+	paths, hasCall := c.predictLoads(transaction, true)
 	loads := c.listLoads(paths)
 	var refusal *congestion.Refusal
 	if !isInLog {
 		refusal = view.limits.Check(client, c.listRefusableLoads(loads, transaction), now)
+	}
+	if refusal != nil && hasCall && c.isPredictionStale(transaction, refusal, now) {
+		sends, _ := c.predictLoads(transaction, false)
+		refusal = view.limits.Check(client, c.listRefusableLoads(c.listLoads(sends), transaction), now)
 	}
 	if refusal != nil {
 		err := c.describeRefusal(refusal, transaction)
@@ -116,7 +130,25 @@ func (c *Controller) admitLoads(transaction *ir.ClientTransaction, now ir.Time, 
 	for _, load := range paths.loads {
 		c.meterCost(c.parts.Block.LedgerID, load.path[0], load.cost, now)
 	}
+	for _, operation := range transaction.Operations {
+		if call, isCall := operation.(*ir.Call); isCall && c.parts.Block.Registry.GetApplication(call.Application) != nil {
+			if view.calledAt == nil {
+				view.calledAt = map[callKey]ir.Time{}
+			}
+			view.calledAt[callKey{client, call.Application}] = now
+		}
+	}
 	return nil
+}
+
+// isPredictionStale reports whether the client has had the time to repay the last call of each application that transaction
+// calls. The debt behind refusal then has another cause, and only running the calls shows whether they add to it.
+func (c *Controller) isPredictionStale(transaction *ir.ClientTransaction, refusal *congestion.Refusal, now ir.Time) bool {
+	return !slices.ContainsFunc(transaction.Operations, func(operation ir.Operation) bool {
+		call, isCall := operation.(*ir.Call)
+		return isCall && now.Sub(c.view.queues.calledAt[callKey{transaction.Sender, call.Application}]).Std().Seconds() <
+			callRateDivisor*refusal.Cost/refusal.Rate
+	})
 }
 
 // listRefusableLoads omits the rate limits for a transaction without a scope, below rules version 5. An earlier SDK may have
@@ -133,7 +165,8 @@ func (c *Controller) correctLoads(transaction *ir.ClientTransaction, response []
 	view, client := &c.view.queues, transaction.Sender
 	key := transactionKey{client, transaction.Producer, transaction.Sequence}
 	charged, isCharged := view.charged[key]
-	if !isCharged {
+	saved := view.saved
+	if view.saved = saved[:0]; !isCharged {
 		return
 	}
 	delete(view.charged, key)
@@ -141,9 +174,13 @@ func (c *Controller) correctLoads(transaction *ir.ClientTransaction, response []
 	var difference pathLoads
 	difference.addLoads(charged, -1)
 	for index, result := range decoded.Results {
+		isSaved := len(saved) > 0 && len(result.Sent) > 0 && saved[0] == result.Sent[0]
+		if isSaved {
+			saved = saved[1:]
+		}
 		switch operation := transaction.Operations[index].(type) {
 		case *ir.Send:
-			if result.Err == nil {
+			if isSaved {
 				difference.addLoad(c.predictSend(client, operation))
 			}
 		case *ir.Call:

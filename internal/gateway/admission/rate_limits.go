@@ -12,6 +12,9 @@ import (
 // ChargeRateLimits counts the messages that an applied operation of client has sent against the rate limits on their
 // paths. Every replica does, so a new leader starts with each client's debt.
 func (c *Controller) ChargeRateLimits(client string, sent []ir.MessageID) {
+	if view := &c.view.queues; len(view.charged) > 0 && len(sent) > 0 {
+		view.saved = append(view.saved, sent[0])
+	}
 	if !c.parts.Paths.SharesRateLimits() {
 		return
 	}
@@ -42,7 +45,7 @@ func (c *Controller) exceedsBurst(transaction *ir.ClientTransaction) bool {
 	if !c.parts.Block.HasRulesV5() || !c.parts.Paths.SharesRateLimits() {
 		return false
 	}
-	paths, _ := c.predictLoads(transaction)
+	paths, _ := c.predictLoads(transaction, true)
 	return slices.ContainsFunc(c.listLoads(paths), func(load congestion.Load) bool {
 		return load.Kind == congestion.KindRateLimit && load.Cost > max(float64(load.RateLimit/retry.BurstDivisor), 1)
 	})
