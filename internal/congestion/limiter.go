@@ -51,8 +51,8 @@ type limiter struct {
 	addedAt ir.Time
 	// receiver is the ledger at the end of a KindLink, once the source has sent over it.
 	receiver ir.LedgerID
-	// rateLimit is that of the link of a KindLink, or 0.
-	rateLimit uint32
+	// linkCapacity is the last Load.Capacity.
+	linkCapacity float64
 	// baseline is the part of the delay that the load has not caused: the backlog of a stop, or what a limit failed to remove.
 	baseline float64
 	plateau  plateau
@@ -93,6 +93,10 @@ func (l *limiter) addHint(hint Hint, now ir.Time) {
 		l.addSample(delay, excess, now)
 	}
 	l.updateBaseline(delay, now)
+	linkShare := l.divideLinkCapacity()
+	if l.rate > 0 {
+		l.capacity = min(l.capacity, linkShare)
+	}
 	switch {
 	case l.rate > 0 && !hasMoved && last.value <= l.getTarget()+targetMargin:
 		l.adjustRate(max(last.value, delay-stallAllowance), now)
@@ -100,11 +104,23 @@ func (l *limiter) addHint(hint Hint, now ir.Time) {
 		l.adjustRate(delay, now)
 	case hasStopped:
 		l.baseline = delay
+	case hasMoved && l.baseline == 0 && l.admitted.getRate(rateWindow/2, now) > linkShare: // A known capacity needs no estimate.
+		l.capacity, l.startedAt = linkShare, now
+		l.adjustRate(delay, now)
 	case l.isOverloaded(delay, now):
 		l.baseline, l.startedAt = 0, now
 		l.capacity = max(min(l.capacity, l.admitted.getRate(rateWindow, now)), initialFraction*l.admitted.getRate(rateWindow/2, now))
 		l.adjustRate(delay, now)
 	}
+}
+
+// divideLinkCapacity returns a source's max-min fair share of a link with a rate limit that the arrivals exceed, or +Inf.
+func (l *limiter) divideLinkCapacity() float64 {
+	arrivalRate := float64(l.hint.Rate)
+	if l.linkCapacity == 0 || l.hint.Kind != KindLink || arrivalRate <= l.linkCapacity {
+		return math.Inf(1)
+	}
+	return float64(l.hint.Share) / (sharedFraction * arrivalRate) * l.linkCapacity
 }
 
 // isOverloaded reports whether the source's load makes the queue late, and not a stall.
@@ -149,10 +165,10 @@ func (l *limiter) adjustRate(delay float64, now ir.Time) {
 
 // getMaxFloor keeps the floor below the known capacity of a link with a rate limit, which several sources would exceed.
 func (l *limiter) getMaxFloor() float64 {
-	if l.rateLimit == 0 {
+	if l.linkCapacity == 0 {
 		return freeRate
 	}
-	return max(maxFloorFraction*float64(l.rateLimit), minRate)
+	return max(maxFloorFraction*l.linkCapacity, minRate)
 }
 
 func getFloor(delay float64) float64 { return max(freeRate*math.Pow(floorBase, -delay), minRate) }
@@ -205,7 +221,7 @@ func (l *limiter) advance(hasHint bool, now ir.Time) (isNeeded bool) {
 
 func (l *limiter) addLoad(client string, load Load, now ir.Time) {
 	if !l.isFixed {
-		l.receiver, l.rateLimit = load.Receiver, load.RateLimit
+		l.receiver, l.linkCapacity = load.Receiver, load.Capacity
 		l.estimator.addLoad(load, now)
 	}
 	if l.rate > 0 {

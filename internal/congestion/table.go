@@ -30,8 +30,10 @@ type Load struct {
 	Reach ir.Duration
 	// Receiver is the ledger at the end of the link, with KindLink.
 	Receiver ir.LedgerID
-	// RateLimit is that of the link, with KindRateLimit and KindLink.
+	// RateLimit is set with KindRateLimit.
 	RateLimit uint32
+	// Capacity is set with KindLink if the link has a rate limit, which allows this cost per second of such messages.
+	Capacity float64
 }
 
 // Refusal says why a transaction must wait.

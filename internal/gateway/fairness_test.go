@@ -7,6 +7,7 @@ import (
 	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/apps/inbox"
 	"github.com/fallowmere/hopgate/internal/gateway/gatewaytest"
+	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/routing"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -125,6 +126,16 @@ func TestNoBatchExceedsTheRateLimitOfItsLink(t *testing.T) {
 	expectEqual(t, "whether over 15 messages have executed", f.beta.GetOverview(f.Now).Totals.Executed > 15, false)
 	expectEqual(t, "the execution count", f.Finish(5*ir.Minute).Executed, 1024)
 	expectEqual(t, "the retry count", f.alpha.GetOverview(f.Now).Totals.Retried, 0)
+}
+
+func TestKnownIssueHubJoinsABacklogIntoABatchAboveARateLimit(t *testing.T) {
+	f := newFixture(t)
+	f.reviseLink("hub", "beta", func(link *registry.Link) { link.RateLimit = 50 })
+	f.GetLink("alpha", "hub").IsCut = true
+	f.runLoad(5*ir.Second, 4, newPinnedSend(0))
+	f.GetLink("alpha", "hub").IsCut = false
+	f.RunUntil(5*ir.Second, "a message executes", func() bool { return f.beta.GetOverview(f.Now).Totals.Executed > 0 })
+	knownissue.Expect(t, f.beta.GetOverview(f.Now).Totals.Executed > 100, "a hub's batch passes a rate limit as a whole")
 }
 
 func TestSmallBatchesAfterALargeTransactionKeepTheRateLimit(t *testing.T) {

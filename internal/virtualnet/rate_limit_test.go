@@ -54,8 +54,9 @@ func TestHeavySourcesOnARateLimitedLinkExpireNoMessageOfALightOne(t *testing.T) 
 		lightStart   time.Duration
 		lightTimeout ir.Duration
 	}{
-		"large transactions": {1000, 0, 4 * ir.Second},
-		"small transactions": {20, 16 * time.Second, 3 * ir.Second},
+		"large transactions":                    {1000, 0, 4 * ir.Second},
+		"small transactions":                    {20, 0, 5 * ir.Second},
+		"small transactions under their limits": {20, 16 * time.Second, 3 * ir.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := startStar(t, heavyCount, 300*time.Millisecond)
