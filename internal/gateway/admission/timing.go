@@ -11,7 +11,7 @@ func (c *Controller) getTiming(transaction ir.Transaction) statemachine.Timing {
 	background := statemachine.Timing{HasNoOutput: true, MayBeOvertaken: true, IsDeferrable: true}
 	switch transaction := transaction.(type) {
 	case *ir.ClientTransaction:
-		return statemachine.Timing{MayBeOvertaken: true, StartsMessages: true, MessageCount: len(transaction.Operations), LeavesWork: c.exceedsBurst(transaction)}
+		return statemachine.Timing{MayBeOvertaken: true, StartsMessages: true, MessageCount: len(transaction.Operations)}
 	case *ir.CursorTransaction:
 		return background
 	case *ir.CheckpointTransaction:
