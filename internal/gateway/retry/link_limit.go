@@ -14,10 +14,13 @@ import (
 // source can therefore queue each client's excess separately. From rules version 5 on, it withholds a burst above the
 // rate_limit of a link on the path, and paces it together with the resends (journal/decisions/link-rate-limits.md).
 
+// BurstDivisor divides a rate limit to give the number of new messages that a source sends at once.
+const BurstDivisor = 2
+
 const (
-	// New messages may be 1/BurstDivisor of a rate limit ahead, and may reach burstRefillFactor times that limit. Admission
-	// holds clients below it. The overload of handlers, which nothing refuses, must make the link late, or no source avoids it.
-	BurstDivisor, burstRefillFactor = 2, 2
+	// New messages may reach burstRefillFactor times a rate limit, and admission holds clients below that limit. The
+	// overload of handlers, which nothing refuses, must make the link late, or no source avoids it.
+	burstRefillFactor = 2
 	// Other sources may have a backlog too, so a pace starts at 1/initialPaceDivisor of the limit, and may fall to 1/minPaceDivisor.
 	initialPaceDivisor, minPaceDivisor = 4, 8
 	// newMessagesSuffix makes an owner's new messages a separate user of a pace, which cannot starve its resends.
