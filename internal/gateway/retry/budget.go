@@ -199,9 +199,12 @@ func (s *Scheduler) hasPacedTokens(owner string, f *flight, path ir.Path) bool {
 
 // hasTokens reports whether owner may resend a message of f over path.
 func (s *Scheduler) hasTokens(owner string, f *flight, path ir.Path) bool {
+	return s.hasBudgetTokens(owner, f, path) && s.hasLimitTokens(owner, path)
+}
+
+func (s *Scheduler) hasBudgetTokens(owner string, f *flight, path ir.Path) bool {
 	budget := &s.state.Budget
-	return (s.hasPacedTokens(owner, f, path) || budget.Credits[owner] > 0 || budget.Base.HasTokens(owner, s.block.Time, s.getBaseRate())) &&
-		s.hasLimitTokens(owner, path)
+	return s.hasPacedTokens(owner, f, path) || budget.Credits[owner] > 0 || budget.Base.HasTokens(owner, s.block.Time, s.getBaseRate())
 }
 
 // takeTokens charges owner for the resend of message, which is in f, over path.
