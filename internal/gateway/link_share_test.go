@@ -110,3 +110,13 @@ func TestCallDoesNotWaitForTheDebtOfSends(t *testing.T) {
 	expectCode(t, f.submitAsAdministrator(remote), "")
 	expectCode(t, f.submitAsAdministrator(remote), ir.CodeRateLimited)
 }
+
+func TestLowerRateLimitRevivesNoRepaidDebtAtANewLeader(t *testing.T) {
+	f, send := newLimitedFixture(t, 5000), newSizedSend(gamma, 0)
+	expectCode(t, f.submitAsAdministrator(repeatSend(1000, send)...), "")
+	f.Run(2 * ir.Second)
+	f.reviseLink("beta", "gamma", func(link *registry.Link) { link.RateLimit = 10 })
+	f.Settle(ir.Minute)
+	f.alpha.ResetAdmission(nil)
+	expectCode(t, f.submitAsAdministrator(send), "")
+}

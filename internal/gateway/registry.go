@@ -49,6 +49,7 @@ func (g *Gateway) activateRegistry() {
 		g.destination.RecheckWaiting()
 	}
 	g.admission.ResetForgeryBudgets()
+	g.admission.RepayAppliedDebts()
 	g.links.ReleaseRemovedLinks()
 	g.source.RefreshRoutes()
 }

@@ -28,6 +28,9 @@ func (c *Controller) ChargeRateLimits(client string, sent []ir.MessageID) {
 	}
 }
 
+// RepayAppliedDebts follows a revision. The time before it repays at the former rate limits.
+func (c *Controller) RepayAppliedDebts() { c.appliedLimits.Advance(c.parts.Block.Time) }
+
 // RaiseDebts counts the messages that wait for the pace of a rate limit as their owners' debts, which the leader has
 // repaid at the whole limit. The counts are one finality delay old, and one more second of the limit is free, so the
 // resends of a light client cause no refusal.
