@@ -64,3 +64,23 @@ func TestChannelPartlyPinnedToASlowPathExecutesAtAFullQuota(t *testing.T) {
 		}
 	}
 }
+
+// The pins and the timeouts put the channel into four groups, whose rounds are at different times.
+func TestDropOnAPartlyPinnedChannelCostsOneResendPerMessage(t *testing.T) {
+	for _, finalityDelay := range []ir.Duration{3200, 6000} {
+		t.Run(fmt.Sprint("the pinned hub takes ", finalityDelay, " ms"), func(t *testing.T) {
+			f := newSlowBypassFixture(t, finalityDelay)
+			for index := range 100 {
+				send := newOrderedSend("c")
+				if send.Timeout = []ir.Duration{ir.Minute, 5 * ir.Minute}[index/4%2]; index%3 == 2 {
+					send.Via = []ir.LedgerID{alpha, bypass, beta}
+				}
+				f.alpha.Post(send)
+				f.Run(100)
+			}
+			f.Settle(2 * ir.Minute)
+			expectEqual(t, "the count of executed messages", f.beta.GetOverview(f.Now).Totals.Executed, 100)
+			expectAtMost(t, "the retry count", f.countRetries(), 100)
+		})
+	}
+}

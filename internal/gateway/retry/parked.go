@@ -17,6 +17,8 @@ const (
 	// fullRoundInterval is after how many rounds all stored messages are resent although the oldest still waits.
 	// The destination may have lost others, in a restore or a revocation.
 	fullRoundInterval = 16
+	// maxParkedSuccessors bounds the messages that ParkSuccessors loads.
+	maxParkedSuccessors = 256
 	// minRoundInterval lets the notices of the attempts before a round arrive.
 	minRoundInterval = streamrules.AcknowledgementInterval + 500
 	// A round without progress resends minDroppedPerRound dropped messages, or one in droppedRoundCount if that is more.
@@ -82,6 +84,30 @@ func (s *Scheduler) ParkChannelEnd(stream *Stream, sequence uint64) {
 		if f := group.findFlight(sequence); !f.State.isQueued() {
 			group.moveMessage(f, sequence, stateDropped)
 		}
+	}
+}
+
+// ParkSuccessors follows the drop of the message with header. From rules version 5, it parks that channel's later
+// messages in transit, from its last one backwards. A resend that followed one of them would be dropped too, so a
+// channel on a slow path would advance by one run of such messages per round trip.
+func (s *Scheduler) ParkSuccessors(stream *Stream, header *ir.Header, last uint64) {
+	isDropped := func(sequence uint64) bool {
+		f := s.findInFlights(stream, sequence)
+		return f != nil && f.State == stateDropped
+	}
+	// The first drop of a run has parked the successors of all.
+	if !s.block.HasRulesV5() || !isDropped(header.ID.Sequence) || isDropped(header.Extension.Predecessor) {
+		return
+	}
+	for sequence, count := last, 0; sequence > header.ID.Sequence && count < maxParkedSuccessors && !s.block.Work.IsSpent(); count++ {
+		f := s.findInFlights(stream, sequence)
+		if f == nil {
+			return
+		}
+		if group := stream.FindGroup(sequence); f.State.isInTransit() && !group.NeedsResolution {
+			group.moveMessage(f, sequence, stateDropped)
+		}
+		sequence = stream.messages.LoadMessage(sequence).DecodeHeader().Extension.Predecessor
 	}
 }
 

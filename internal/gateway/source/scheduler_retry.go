@@ -129,6 +129,7 @@ func (s retryScheduler) applyNotice(stream *outStream, g group, sequence uint64,
 	if header := message.DecodeHeader(); notice == retry.NoticeDropped && header.ChannelSequence > 0 {
 		s.block.Work.AddWork(block.KeyWork)
 		if channel := s.loadOutChannel(stream.Stream, header.Sender, header.Channel); !channel.isClosed() {
+			s.retry.ParkSuccessors(&stream.Retry, &header, channel.last)
 			s.retry.ParkChannelEnd(&stream.Retry, channel.last)
 		}
 	}

@@ -50,3 +50,14 @@ Without the mark, each check queued the followers again, up to five times in 4 s
 
 **Two pinned paths in turn** stay open. No message may follow or be repeated there, so only timing could keep the order. Each link delivers in batches, so a batch of one path can hold only as many messages as the quota stores.
 The source would have to interleave two links to within a block, without feedback. I did not build that.
+
+## Resends behind a message that will be dropped
+
+Seed 1918 failed again on another schedule, so following was only half of the fix. A drop parked only the dropped message and the channel's last one. A later resend then followed a predecessor that was still in transit behind the gap, and was dropped with it.
+The channel advanced by about ten messages per round trip of the slow path.
+
+**Fix.** The first drop of a run parks up to 256 later messages of its channel that are in transit (`ParkSuccessors`), so the next round resends them in order.
+Parking at every drop would load those 256 messages once per notice.
+
+With 100 messages, two timeouts, one pin in 3 or 7, a hub of 3.2 or 6 s, two rates, and a loss or none, all 16 cases executed before and after. Resends fell from 91–284 to 87–166, and the time until all had settled from 24–69 s to 17–44 s.
+`TestDropOnAPartlyPinnedChannelCostsOneResendPerMessage` has two of them, which had 253 and 187 resends. Both schedules of seed 1918 pass.
