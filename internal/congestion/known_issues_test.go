@@ -14,22 +14,6 @@ func TestKnownIssueLongFinalityFillsAQueueBeforeItsLimit(t *testing.T) {
 	knownissue.Expect(t, p99 > 3, fmt.Sprintf("the p99 wait is %.1f s at twice the capacity with 6 s of finality", p99))
 }
 
-func TestKnownIssueNewLeaderFindsACongestionLimitAnew(t *testing.T) {
-	m := newModel(1)
-	source := m.addSource(2000)
-	m.addClient(source, m.addServer(1, newConstant(1000)), func(second float64) float64 {
-		if second == 60 {
-			source.table = Table{}
-		}
-		return 2000
-	})
-	m.run(80 * ir.Second)
-	_, before := m.measureService(nil, 40, 60)
-	_, after := m.measureService(nil, 60, 80)
-	expectAtMost(t, "the p99 wait before the leader change", before, 1.5)
-	knownissue.Expect(t, after > 3, fmt.Sprintf("the p99 wait is %.1f s after a leader change, and %.1f s before it", after, before))
-}
-
 // Without a limit, the capacity of ten times the load removes the backlog within a second.
 func TestKnownIssueBacklogOfASlowPeriodDrainsBelowTheCapacity(t *testing.T) {
 	const rate, slowFrom, slowUntil = 1000, 20, 28

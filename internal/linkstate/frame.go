@@ -10,6 +10,8 @@ const (
 	kindHeartbeat = 0x60 + iota
 	// kindForwarded is the name of a heartbeat's sender and the heartbeat, from a follower to its leader.
 	kindForwarded
+	// kindLimits is a leader's congestion limits, for its followers.
+	kindLimits
 )
 
 // frameVersion is the second byte of every frame, except for a heartbeat with a tick level.
@@ -17,7 +19,7 @@ const frameVersion, tickLevelVersion = 1, 2
 
 // IsFrame reports whether frame belongs to this package's protocol.
 func IsFrame(frame []byte) bool {
-	return len(frame) > 0 && (frame[0] == kindHeartbeat || frame[0] == kindForwarded)
+	return len(frame) > 0 && frame[0] >= kindHeartbeat && frame[0] <= kindLimits
 }
 
 // Progress is what a receiver's leader has admitted of one link, final or not.

@@ -79,7 +79,8 @@ type Monitor struct {
 	env    actor.Environment
 	config Config
 	// session is nil unless the replica leads and serves.
-	session *session
+	session      *session
+	leaderLimits leaderLimits
 }
 
 // NewMonitor returns the actor that runs replica, which must have the same env.
@@ -109,6 +110,9 @@ func (m *Monitor) updateSession() {
 }
 
 func (m *Monitor) receiveFrame(from string, frame []byte) (err error) {
+	if frame[0] == kindLimits {
+		return m.receiveLimits(from, frame)
+	}
 	if m.updateSession(); m.session != nil {
 		m.session.runEvent(func() { err = m.session.receiveFrame(from, frame) })
 	} else if leader, _ := m.GetLeadership(); frame[0] == kindHeartbeat && leader != "" && leader != m.env.Name() {

@@ -123,7 +123,9 @@ func (s *session) handleTick() {
 	}
 	s.monitor.env.After(tickInterval, s.handleTick)
 	s.runEvent(func() {
-		if s.tickCount++; s.tickCount == firstAdvertisementTickCount {
+		if s.tickCount++; s.tickCount == 1 {
+			s.inheritLimits()
+		} else if s.tickCount == firstAdvertisementTickCount {
 			s.resumeHoldDowns()
 		}
 		for _, peer := range s.neighbours {
@@ -132,6 +134,7 @@ func (s *session) handleTick() {
 		s.measureCPU()
 		s.exchangeTickLevels()
 		s.measureQueues()
+		s.sendLimits()
 		s.advertiseState()
 		s.reportLoad()
 		s.logReports()

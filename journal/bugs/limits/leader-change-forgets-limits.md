@@ -8,7 +8,7 @@
 
 **Fix.** Every replica counts applied sends against the rate limits on their paths, outside the replicated state. A new leader starts from those debts, and adds the transactions that are in its log and not applied.
 
-**Not done.** A limit after a delay is not handed over. That would take a new field in the advertisements, or three followers that record every admission. The new leader gets the hints at once, and limits itself like a source that has just joined the overload.
+A limit after a delay was [handed over later](new-leader-fills-the-queue-again.md).
 
 **Test.** `TestNewLeaderKeepsTheDebtsAtARateLimit`, with an applied and with a pending transaction.
 
