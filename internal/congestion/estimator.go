@@ -9,6 +9,8 @@ import (
 const (
 	// rateWindow is the interval over which rates are measured, and within which a queue may make up for a slow period.
 	rateWindow ir.Duration = 3000
+	// minDrainInterval is the time between a queue's measurements.
+	carriedWindow, minDrainInterval ir.Duration = 5000, 500
 	// The capacity falls by a factor of e per capacityDecayArea: the integral over time of idleExcess plus the delay above the
 	// target. A gap between two samples counts for at most maxDecayInterval, because a stall says nothing about the capacity.
 	capacityDecayArea, idleExcess, maxDecayInterval = 15.0, 0.5, 1.0
@@ -65,6 +67,18 @@ func (e *estimator) addSample(delay, excess float64, now ir.Time) {
 func (e *estimator) getServedRate() float64 {
 	first, last := e.samples[0], e.samples.getLast()
 	return max(e.getServedCost(last)-e.getServedCost(first), 0) / toSeconds(max(last.time.Sub(first.time), rateWindow))
+}
+
+// getDrainRate returns the cost per second that the queue has served between the last two samples.
+func (e *estimator) getDrainRate() float64 {
+	previous, last := e.samples[max(len(e.samples)-2, 0)], e.samples.getLast()
+	return (e.getServedCost(last) - e.getServedCost(previous)) / toSeconds(max(last.time.Sub(previous.time), minDrainInterval))
+}
+
+// getCarriedRate returns the admitted cost per second in the carriedWindow that ends rateWindow before the queue's position.
+func (e *estimator) getCarriedRate() float64 {
+	end := e.getPosition(e.samples.getLast()).Add(-rateWindow)
+	return (e.admitted.getTotalAt(end) - e.admitted.getTotalAt(end.Add(-carriedWindow))) / toSeconds(carriedWindow)
 }
 
 // estimateWait returns the wait of a message that reaches the queue now, if the queue has worked at its capacity since its

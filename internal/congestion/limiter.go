@@ -20,12 +20,12 @@ const (
 	drainTime, minFraction = 1.0, 0.4
 	// The first samples of a new load understate the capacity, so a limit starts from at least initialFraction of the load.
 	initialFraction = 0.7
-	// No limit is below freeRate, divided by floorBase for each second of delay, or below minRate.
+	// No limit is below minRate. Under a baseline, none is below freeRate, divided by floorBase for each further second of delay.
 	freeRate, floorBase, minRate = 1024.0, 8.0, 4.0
 	// maxFloorFraction is the highest floor, as a part of a link's rate limit.
 	maxFloorFraction = 1.0 / 8
 	// Without a queue a limit grows, by probeRate per second after one response time, and ever faster. That time is drainTime
-	// plus at most maxProbeDelay: the reach, and probeAgeFraction of the time for which the overload has lasted.
+	// plus at most maxProbeDelay: the reach, and probeAgeFraction of the time for which the overload has lasted if the limit is above freeRate.
 	probeRate, maxProbeDelay, probeAgeFraction = 0.15, 6.0, 0.5
 	// A delay that stays constant for plateauTimeout while the limit halves or is at its floor does not depend on the load.
 	plateauTimeout = 6.0
@@ -33,6 +33,8 @@ const (
 	minProgress ir.Duration = 10
 	// A hint is valid for quietTimeout, and a limit is listed for releaseTimeout after a refusal.
 	quietTimeout, releaseTimeout ir.Duration = 1200, 3000
+	// A load is normal if a queue has carried normalLoadFraction of it without a delay.
+	normalLoadFraction = 0.8
 	// A limit ends after limitTimeout plus its reach without a late hint or a refusal, so a relapse meets it at once.
 	limitTimeout = 10 * ir.Second
 	// A message costs most of its CPU about 10 s after its admission, so a probe would overshoot for that long. A limit of
@@ -65,6 +67,8 @@ type limiter struct {
 	rate               float64
 	isFixed, isAtFloor bool
 	debts              debts
+	// normalRate is the load at the limit's start if that was normal, so that the capacity has fallen. It is 0 after its return.
+	normalRate float64
 	// The limit began at startedAt, and the delay was last above the target at lateAt.
 	startedAt, lateAt, refusedAt, advancedAt ir.Time
 	// starvedSince is the start of the current series of refusals at a rate that another path is likely to beat, or 0.
@@ -105,10 +109,13 @@ func (l *limiter) addHint(hint Hint, now ir.Time) {
 	case hasStopped:
 		l.baseline = delay
 	case hasMoved && l.baseline == 0 && l.admitted.getRate(rateWindow/2, now) > linkShare: // A known capacity needs no estimate.
-		l.capacity, l.startedAt = linkShare, now
+		l.capacity, l.startedAt, l.normalRate = linkShare, now, 0
 		l.adjustRate(delay, now)
 	case l.isOverloaded(delay, now):
-		l.baseline, l.startedAt = 0, now
+		l.baseline, l.startedAt, l.normalRate = 0, now, l.admitted.getRate(rateWindow, now)
+		if l.getCarriedRate() < normalLoadFraction*l.normalRate {
+			l.normalRate = 0
+		}
 		l.capacity = max(min(l.capacity, l.admitted.getRate(rateWindow, now)), initialFraction*l.admitted.getRate(rateWindow/2, now))
 		l.adjustRate(delay, now)
 	}
@@ -150,11 +157,15 @@ func (l *limiter) updateBaseline(delay float64, now ir.Time) {
 
 // adjustRate sets the rate from a window over all that is in flight, so a long reach causes no oscillation.
 func (l *limiter) adjustRate(delay float64, now ir.Time) {
+	// A disk's bursts overstate the rate between two samples, so it counts only once, for the end of a slow period.
+	if drainRate := l.getDrainRate(); l.normalRate > 0 && delay <= l.getTarget() && drainRate >= l.normalRate {
+		l.capacity, l.startedAt, l.normalRate = max(l.capacity, drainRate), l.lateAt, 0
+	}
 	// A gap in the window does not raise the rate. A disk's bursts would hide the effect until the next queue has formed.
 	excess := max(l.admitted.total-l.getServedCost(point{now, delay})-l.capacity*(l.reach+l.getTarget()), 0)
 	rate := l.capacity + (shareTime*float64(l.hint.Share)-excess)/(drainTime+l.reach)
 	// A probe overshoots by its growth in one response time, so none starts while a queue is above the target.
-	floor, isLate := min(getFloor(delay-l.baseline), l.getMaxFloor()), delay > l.getTarget()
+	floor, isLate := l.getFloor(delay), delay > l.getTarget()
 	l.isAtFloor = isLate && rate < floor
 	if rate = max(rate, minFraction*l.capacity, floor); isLate || l.rate == 0 {
 		l.rate, l.lateAt = rate, now
@@ -171,10 +182,18 @@ func (l *limiter) getMaxFloor() float64 {
 	return max(maxFloorFraction*l.linkCapacity, minRate)
 }
 
-func getFloor(delay float64) float64 { return max(freeRate*math.Pow(floorBase, -delay), minRate) }
+// getFloor returns the least limit. Under a baseline, the capacity has decayed for a delay that the load did not cause.
+func (l *limiter) getFloor(delay float64) float64 {
+	if l.baseline == 0 {
+		return minRate
+	}
+	return min(getFreeRate(delay-l.baseline), l.getMaxFloor())
+}
+
+func getFreeRate(delay float64) float64 { return max(freeRate*math.Pow(floorBase, -delay), minRate) }
 
 func (l *limiter) recordRefusal(now ir.Time) {
-	if !l.isFixed && l.rate > getFloor(lateDelay) {
+	if !l.isFixed && l.rate > getFreeRate(lateDelay) {
 		l.starvedSince = 0
 	} else if l.starvedSince == 0 || now.Sub(l.refusedAt) > releaseTimeout {
 		l.starvedSince = now
@@ -209,7 +228,11 @@ func (l *limiter) advance(hasHint bool, now ir.Time) (isNeeded bool) {
 	case min(quietDuration, now.Sub(l.refusedAt)) > limitTimeout+toDuration(l.reach):
 		l.rate, l.debts = 0, debts{}
 	case quietDuration > quietTimeout:
-		responseCount := toSeconds(quietDuration) / (drainTime + min(l.reach+probeAgeFraction*toSeconds(l.lateAt.Sub(l.startedAt)), maxProbeDelay))
+		probeDelay := l.reach
+		if l.rate >= freeRate {
+			probeDelay += probeAgeFraction * toSeconds(l.lateAt.Sub(l.startedAt))
+		}
+		responseCount := toSeconds(quietDuration) / (drainTime + min(probeDelay, maxProbeDelay))
 		l.rate = min(l.rate*math.Exp(probeRate*responseCount*toSeconds(now.Sub(l.advancedAt))), maxRate)
 	}
 	if l.ownHint.Kind == KindCPU && now.Sub(l.lateAt) < cpuProbeTimeout {

@@ -332,3 +332,18 @@ func TestNewLeaderBehindABacklogKeepsItsCapacity(t *testing.T) {
 	expectAtLeast(t, "the limit", table.limiters[queue].rate, 150)
 	expectAtMost(t, "the limit", table.limiters[queue].rate, 1000)
 }
+
+func TestLongFinalityFillsAQueueOnlyOnce(t *testing.T) {
+	p99 := measureOverload(2, func(_ *model, source *modelSource, _ *modelServer) { source.reach = 6 * ir.Second })
+	expectAtMost(t, "the p99 wait", p99, 10)
+}
+
+// Without a limit, the capacity of ten times the load removes the backlog within a second.
+func TestBacklogOfASlowPeriodDrainsAtTheCapacity(t *testing.T) {
+	const rate, slowFrom, slowUntil = 1000, 20, 28
+	m := newModel(1)
+	server := m.addServer(1, newStep(10*rate, rate/4, slowFrom, slowUntil))
+	m.addClient(m.addSource(500), server, newConstant(rate)).producer = &modelProducer{}
+	m.run(60 * ir.Second)
+	expectAtMost(t, "the last refusal after the slow period", m.findLastRefusal()-slowUntil, 5)
+}

@@ -1,11 +1,13 @@
 package virtualnet_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/fallowmere/hopgate/apps/inbox"
+	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/ledger/clientwire"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -56,14 +58,6 @@ func (r *overloadRun) offerRate(rate int, duration time.Duration) (admittedCount
 	return admittedCount - (r.load.refusedCount - refusedCount), longestDelay
 }
 
-func TestProbe(t *testing.T) {
-	r := startOverload(t, "200", 50)
-	for i := range 40 {
-		a, d := r.offerRate(100+min(i/8, 1)*200, 2*time.Second)
-		t.Log(2*i, a/2, d, r.getOverview(gamma).Totals.Executed)
-	}
-}
-
 func TestNewLeaderContinuesTheLimitOfAnOverloadedLink(t *testing.T) {
 	r := startOverload(t, "200", 50)
 	r.offerRate(100, 20*time.Second)
@@ -73,4 +67,35 @@ func TestNewLeaderContinuesTheLimitOfAnOverloadedLink(t *testing.T) {
 	if admittedCount, _ := r.offerRate(200, 1500*time.Millisecond); admittedCount > 150 {
 		t.Errorf("the new leader admits %d of 300 messages in 1.5 s, expected at most 150", admittedCount)
 	}
+}
+
+func TestLimitOfASlowLinkStaysNearItsCapacityOnceTheQueueIsEmpty(t *testing.T) {
+	const capacity, duration = 50, 30 * time.Second
+	r := startOverload(t, "200", capacity)
+	r.offerRate(2*capacity, 12*time.Second)
+	admittedCount, delay := r.offerRate(6*capacity, duration)
+	if minCount := capacity * int(duration/time.Second) * 85 / 100; delay > 3*ir.Second || admittedCount < minCount {
+		t.Errorf("alpha admits %d messages and the link is %d ms late, expected at least %d and at most 3000", admittedCount, delay, minCount)
+	}
+}
+
+// A hint cannot precede the first messages, which have their finality delay ahead of them.
+func TestKnownIssueLongFinalityFillsAQueueBeforeItsLimit(t *testing.T) {
+	r := startOverload(t, "6000", 50)
+	_, delay := r.offerRate(100, 30*time.Second)
+	knownissue.Expect(t, delay > 3*ir.Second, fmt.Sprintf("the link is %d ms late at twice its capacity with 6 s of finality", delay))
+}
+
+// The queue is short when the capacity returns, so its drain does not show that capacity.
+func TestKnownIssueLimitOutlastsALongSlowPeriod(t *testing.T) {
+	const rate = 100
+	r := startOverload(t, "200", 10*rate)
+	r.offerRate(rate, 10*time.Second)
+	r.capacity = rate / 4
+	r.offerRate(rate, 30*time.Second)
+	r.capacity = 10 * rate
+	r.offerRate(5*rate, 5*time.Second) // A producer now sends its backlog.
+	admittedCount, _ := r.offerRate(5*rate, time.Second)
+	knownissue.Expect(t, admittedCount < 5*rate,
+		fmt.Sprintf("5 s after a slow period of 30 s, alpha admits %d messages/s, and the capacity is %d", admittedCount, r.capacity))
 }
