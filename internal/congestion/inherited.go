@@ -10,7 +10,7 @@ import (
 )
 
 // minLimitSize is the least encoded size of a Limit.
-const minLimitSize = 11
+const minLimitSize = 12
 
 // Limit is what a leader's successor needs to continue a limit after a delay. Without it, the successor would fill the
 // queue again before it had a limit of its own.
@@ -18,7 +18,7 @@ type Limit struct {
 	queue    Queue
 	receiver ir.LedgerID
 	// meanRate stands for the admissions, of which the successor has no record.
-	rate, capacity, meanRate uint64
+	rate, capacity, normalRate, meanRate uint64
 	// lateDuration is the time from the limit's start to its last late hint.
 	reach, delay, baseline, lateDuration ir.Duration
 }
@@ -31,7 +31,7 @@ func (t *Table) ListLimits(now ir.Time) (limits []Limit) {
 		if l := t.limiters[queue]; !l.isFixed && l.rate > 0 {
 			limits = append(limits, Limit{
 				queue: queue, receiver: l.receiver,
-				rate: roundRate(l.rate), capacity: roundRate(l.capacity), meanRate: roundRate(l.getMeanRate(now)),
+				rate: roundRate(l.rate), capacity: roundRate(l.capacity), normalRate: roundRate(l.normalRate), meanRate: roundRate(l.getMeanRate(now)),
 				reach: roundDuration(l.reach), delay: roundDuration(l.samples.getLast().value), baseline: roundDuration(l.baseline),
 				lateDuration: roundDuration(toSeconds(l.lateAt.Sub(l.startedAt))),
 			})
@@ -49,12 +49,15 @@ func (t *Table) InheritLimits(limits []Limit, now ir.Time) {
 			reach:    toSeconds(limit.reach), recentCost: meanRate * toSeconds(rateWindow),
 			samples: series{{now, toSeconds(limit.delay)}}, capacity: float64(limit.capacity),
 		}
-		l.receiver, l.rate, l.baseline = limit.receiver, float64(limit.rate), toSeconds(limit.baseline)
+		l.receiver, l.baseline = limit.receiver, toSeconds(limit.baseline)
+		l.rate, l.normalRate = float64(limit.rate), float64(limit.normalRate)
 		l.startedAt, l.lateAt, l.advancedAt = now.Add(-limit.lateDuration), now, now
 	}
 }
 
-func (l *Limit) listRates() [3]*uint64 { return [...]*uint64{&l.rate, &l.capacity, &l.meanRate} }
+func (l *Limit) listRates() [4]*uint64 {
+	return [...]*uint64{&l.rate, &l.capacity, &l.normalRate, &l.meanRate}
+}
 
 func (l *Limit) listDurations() [4]*ir.Duration {
 	return [...]*ir.Duration{&l.reach, &l.delay, &l.baseline, &l.lateDuration}

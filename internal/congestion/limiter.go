@@ -25,7 +25,8 @@ const (
 	// maxFloorFraction is the highest floor, as a part of a link's rate limit.
 	maxFloorFraction = 1.0 / 8
 	// Without a queue a limit grows, by probeRate per second after one response time, and ever faster. That time is drainTime
-	// plus at most maxProbeDelay: the reach, and probeAgeFraction of the time for which the overload has lasted if the limit is above freeRate.
+	// plus at most maxProbeDelay: the reach, and probeAgeFraction of the time for which the overload has lasted.
+	// The latter does not count below both freeRate and a normal load, from which a limit would take too long to return.
 	probeRate, maxProbeDelay, probeAgeFraction = 0.15, 6.0, 0.5
 	// A delay that stays constant for plateauTimeout while the limit halves or is at its floor does not depend on the load.
 	plateauTimeout = 6.0
@@ -229,7 +230,7 @@ func (l *limiter) advance(hasHint bool, now ir.Time) (isNeeded bool) {
 		l.rate, l.debts = 0, debts{}
 	case quietDuration > quietTimeout:
 		probeDelay := l.reach
-		if l.rate >= freeRate {
+		if l.rate >= min(l.normalRate, freeRate) {
 			probeDelay += probeAgeFraction * toSeconds(l.lateAt.Sub(l.startedAt))
 		}
 		responseCount := toSeconds(quietDuration) / (drainTime + min(probeDelay, maxProbeDelay))

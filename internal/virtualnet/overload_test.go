@@ -19,7 +19,7 @@ type overloadRun struct {
 	load     offeredLoad
 }
 
-const overloadPayloadSize = 1 << 10
+const overloadPayloadSize, overloadTransactionLength = 1 << 10, 10
 
 func startOverload(t *testing.T, sourceFinality string, capacity int) *overloadRun {
 	t.Helper()
@@ -48,7 +48,9 @@ func (r *overloadRun) offerRate(rate int, duration time.Duration) (admittedCount
 		Destination: gamma, Application: inbox.Name, Via: []ir.LedgerID{alpha, beta, gamma}, Payload: make([]byte, overloadPayloadSize),
 	}
 	for range duration / loadInterval {
-		r.offerLoad(&r.load, alpha, count, send)
+		for range count / overloadTransactionLength {
+			r.offerLoad(&r.load, alpha, overloadTransactionLength, send)
+		}
 		r.World.RunFor(loadInterval)
 		admittedCount += count
 		for _, queue := range r.GetGateway(alpha).ListCongestedQueues(r.GetReplica(r.GetLeader(alpha)).GetTime()) {
