@@ -27,3 +27,6 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [Agents restarted their search for a leader with every request](agents-restart-their-search-for-a-leader.md) | `TestRelayersConnectOnlyToTheLeadersOfTheirLinks` |
 | [Both relayers delivered for a saturated ledger](both-relayers-deliver-for-a-saturated-ledger.md) | `TestOneRelayerDeliversForASaturatedLedger` |
 | [A producer with RefuseWhenOverloaded accepted 5 to 25 s of backlog](refusing-producer-accepts-seconds-of-backlog.md) | `TestProducerThatRefusesWhenOverloadedAcceptsWhatItsLeaderAdmitsInASecond` |
+| [A call that sent nothing waited for a link's rate limit](call-waits-for-debt-of-sends.md) | `TestCallDoesNotWaitForTheDebtOfSends` |
+| [Repeats of idempotency keys used up a link's rate limit](key-repeats-add-debt.md) | `TestRepeatsOfKeysAddNoDebtAtARateLimit` |
+| [After a rate limit was lowered, a new leader revived a repaid debt](lower-limit-revives-debt.md) | `TestLowerRateLimitRevivesNoRepaidDebtAtANewLeader` |

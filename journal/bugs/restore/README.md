@@ -87,3 +87,5 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [The API's history cache outlived the replica's state](history-cache-outlives-the-state.md) | `TestHistoryCacheDoesNotOutliveItsGateway` |
 | [Nothing named a disk that a restore had set aside](set-aside-disk-is-not-named.md) | `TestRestoreAndLossesNameADiskThatWasSetAside` |
 | [A power loss during a directory's first opening left a log that was reported as corrupt](power-loss-at-first-open-reports-corruption.md) | `TestPowerLossBeforeEveryWrite` |
+| [The dry run of a restore failed although the restore succeeded](dry-run-fails-for-a-waiting-ledger.md) | `TestDryRunAcceptsALedgerThatWaitsForTheRestoredOne` |
+| [A ledger that was lost without a backup blocked the restore of another](neighbour-lost-without-a-backup.md) | `TestSequencerIsRestoredAlthoughAnotherLedgerHasNoBackup` |

@@ -53,3 +53,4 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [Lead: expire attempts carry the whole payload, past every limit](expire-attempts-carry-payloads.md) |  |
 | [At a full quota, resends overtook their predecessors, or missed the only path that was fast enough](resends-overtake-predecessors.md) | `TestChannelOnTwoPathsRecoversAtAFullQuota` |
 | [At a full quota, a partly pinned channel expired behind its own detour](pinned-resends-overtake-a-detour.md) | `TestKnownIssueAlternatingPinnedPathsExpireAtAFullQuota` |
+| [Open: an ordered channel hardly advances while a hub's outbox and `early_bytes` are both full](channel-between-two-full-quotas.md) |  |

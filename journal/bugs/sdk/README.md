@@ -86,3 +86,6 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [`messages --failed --sender` listed the failures of other clients' calls](failed-list-has-other-callers.md) | `TestFailedListOfASenderHasNoOtherCallers` |
 | [No TypeScript SDK worked on both sides of `activate-rules`](typescript-batch-fails-until-rules-version-4.md) | `TestOrderedBatchIsSavedBelowRulesVersion4` |
 | [TypeScript calls that waited for one link blocked every write to their ledger](typescript-waiting-calls-block-sends.md) |  |
+| [A small call failed with `too_large` because of other goroutines' calls](concurrent-calls-get-too-large.md) | `TestCallFailsOnlyIfItExceedsTheBudgetAlone` |
+| [Workers got no entry if a call took longer than their lease](lease-ends-before-its-answer.md) | `TestLeaseOutlastsTheCallsThatRenewIt` |
+| [A refused transaction that a failed leader may have saved delays a producer's other destinations](undivided-transaction-delays-other-destinations.md) | `TestKnownIssueRefusalAfterALeadersFailureDelaysAProducersOtherDestinations` |
