@@ -34,6 +34,8 @@ type Drainer struct {
 	current   *registry.Registry
 	host      string
 	processes []registry.Process
+	// hasNames is set if the selection names its processes.
+	hasNames bool
 }
 
 // NewDrainer returns the Drainer of the processes of selection.Host, or of those among them that it names.
@@ -46,9 +48,11 @@ func NewDrainer(ctx context.Context, directory netdir.Directory, selection Selec
 	if err != nil {
 		return nil, err
 	}
-	d := &Drainer{current: current, host: selection.Host}
-	for _, process := range current.Records().Processes {
-		if process.Host == d.host && (len(named) == 0 || named[process.Name]) {
+	d := &Drainer{current: current, host: selection.Host, hasNames: len(named) > 0}
+	retired := mapRetiredReplicas(current)
+	for _, process := range current.GetAllRecords().Processes {
+		if process.Host == d.host && (!d.hasNames || named[process.Name]) &&
+			(retired[process.Name] == nil || CheckListening(ctx, &process) == nil) {
 			d.processes = append(d.processes, process)
 		}
 	}
@@ -61,7 +65,7 @@ func (d *Drainer) CountProcesses() int { return len(d.processes) }
 
 // IsWholeNetwork reports whether every process is selected.
 func (d *Drainer) IsWholeNetwork() bool {
-	return len(d.processes) == len(d.current.Records().Processes)
+	return isWholeNetwork(d.current, d.processes)
 }
 
 func (d *Drainer) isSelected(name string) bool {
@@ -70,7 +74,10 @@ func (d *Drainer) isSelected(name string) bool {
 
 // listGroups returns the groups with a selected member, without the signers that no link uses any more.
 func (d *Drainer) listGroups() []topology.QuorumGroup {
-	records, isUsed := *d.current.Records(), map[string]bool{}
+	records, isUsed := *d.current.GetAllRecords(), map[string]bool{}
+	if d.hasNames {
+		records = *d.current.Records() // A retired ledger can always be stopped by name.
+	}
 	for _, ledger := range records.Ledgers {
 		isUsed[ledger.Validators] = true
 		for _, profile := range d.current.GetOutbound(ledger.ID) {
@@ -121,7 +128,7 @@ func (d *Drainer) probeQuorums(ctx context.Context) (mayRecover bool, err error)
 		return nil
 	})
 	var broken []string
-	causes, mayRecover := map[string]bool{}, true
+	causes, mayRecover, retired := map[string]bool{}, true, mapRetiredReplicas(d.current)
 	for _, group := range groups {
 		runningCount, stayingCount, readyCount, isAffected, threshold := 0, 0, 0, false, len(group.Members)-group.Tolerance
 		for _, name := range group.Members {
@@ -137,6 +144,9 @@ func (d *Drainer) probeQuorums(ctx context.Context) (mayRecover bool, err error)
 		}
 		if !isAffected || runningCount < threshold || readyCount >= threshold || d.probe.isUnstarted(ctx, d.current, group) {
 			continue
+		}
+		if retired[group.Members[0]] != nil && (runningCount < len(group.Members) || readyCount == 0) {
+			continue // A retired ledger that runs only in part, or does not serve, must not prevent maintenance.
 		}
 		mayRecover = mayRecover && stayingCount >= threshold
 		broken = append(broken, fmt.Sprintf("%s (%d ready members left, %d needed)", group.Name, readyCount, threshold))
@@ -191,11 +201,13 @@ func (d *Drainer) SetDrained(ctx context.Context, isDrained bool) error {
 	})
 }
 
-// ListLeaders returns the names of the processes that lead their ledgers.
+// ListLeaders returns the names of the processes that lead their ledgers. It omits a retired ledger that the selection
+// names, which may have no member left to take over.
 func (d *Drainer) ListLeaders(ctx context.Context) (names []string) {
 	var mutex sync.Mutex
+	retired := mapRetiredReplicas(d.current)
 	_ = forEach(d.processes, func(process registry.Process) error {
-		if process.Role == registry.RoleReplica {
+		if process.Role == registry.RoleReplica && (!d.hasNames || retired[process.Name] == nil) {
 			status, err := retrySlowProbe(ctx, &process, func() (netdir.ReplicaStatus, error) { return d.probe.getStatus(ctx, &process) })
 			if err == nil && (status.IsElected || status.Leader) {
 				mutex.Lock()

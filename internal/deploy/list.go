@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"github.com/fallowmere/hopgate/internal/netdir"
@@ -45,7 +46,7 @@ type Replica struct {
 	IsDrained     bool `json:"drained,omitempty"`
 }
 
-// List returns every process of the network, in the registry's order, and the retired ones that run from directory. A process that does not run
+// List returns every process of the network, in the registry's order, and the retired ones that run. A process that does not run
 // from directory counts as running if it belongs to another machine and answers there. logf is that of
 // LoadRegistryForList.
 func List(ctx context.Context, directory netdir.Directory, logf func(format string, arguments ...any)) ([]*Process, error) {
@@ -68,11 +69,6 @@ func List(ctx context.Context, directory netdir.Directory, logf func(format stri
 	var processes []*Process
 	ledgers := netdir.MapReplicasToLedgers(current)
 	for _, record := range current.GetAllRecords().Processes {
-		if ledger := ledgers[record.Name]; ledger != nil && ledger.Phase == registry.PhaseRetired {
-			if state, _ := directory.GetProcessState(record.Name); state.PID == 0 {
-				continue
-			}
-		}
 		process := &Process{Name: record.Name, Role: record.Role, Host: record.Host, Address: record.Address}
 		if ledger := ledgers[record.Name]; ledger != nil {
 			process.Replica = &Replica{
@@ -83,7 +79,7 @@ func List(ctx context.Context, directory netdir.Directory, logf func(format stri
 		}
 		processes = append(processes, process)
 	}
-	return processes, forEach(processes, func(process *Process) error {
+	err = forEach(processes, func(process *Process) error {
 		state, err := directory.GetProcessState(process.Name)
 		process.PID, process.Running = state.PID, state.PID != 0
 		record := current.GetProcess(process.Name)
@@ -93,6 +89,8 @@ func List(ctx context.Context, directory netdir.Directory, logf func(format stri
 		}
 		return err
 	})
+	retired := mapRetiredReplicas(current)
+	return slices.DeleteFunc(processes, func(process *Process) bool { return retired[process.Name] != nil && !process.Running }), err
 }
 
 // updateProcess adds to process what it reports over the network.

@@ -50,7 +50,7 @@ func InspectHostLoss(
 	}); err != nil {
 		return nil, err
 	}
-	ledgers := current.Records().Ledgers
+	ledgers := current.GetAllRecords().Ledgers
 	isWaiting, errs := make([]bool, len(ledgers)), make([]error, len(ledgers))
 	_ = forEach(ledgers, func(record registry.Ledger) error {
 		index := slices.IndexFunc(ledgers, func(other registry.Ledger) bool { return other.ID == record.ID })
@@ -86,13 +86,17 @@ func (l *HostLoss) inspectLedger(ctx context.Context, record *registry.Ledger) (
 		return false, nil
 	}
 	var silent, outdated, damaged []string
-	currentCount, majority := 0, (len(lost)+len(survivors))/2+1
+	// neverMovedCount counts the silent members that no replacement has given an empty disk.
+	currentCount, neverMovedCount, majority := 0, 0, (len(lost)+len(survivors))/2+1
 	for _, name := range survivors {
 		process := l.current.GetProcess(name)
 		status, err := retrySlowProbe(ctx, process, func() (netdir.ReplicaStatus, error) { return l.probe.getStatus(ctx, process) })
 		switch {
 		case err != nil:
 			silent = append(silent, name+" on host "+process.Host)
+			if process.Generation == 0 {
+				neverMovedCount++
+			}
 		case status.State != string(ledger.RoleRecovering) && !status.AwaitsRestore:
 			currentCount++
 		case status.IsEarlierRelease(): // It neither reports the state of its disk nor accepts a declaration.
@@ -101,11 +105,18 @@ func (l *HostLoss) inspectLedger(ctx context.Context, record *registry.Ledger) (
 			damaged = append(damaged, name)
 		}
 	}
+	isRetired := record.Phase == registry.PhaseRetired
 	switch {
 	case currentCount >= majority:
 		return false, nil
+	case isRetired && len(silent) > 0 && len(survivors)-len(damaged)-len(silent)+neverMovedCount >= majority:
+		return false, nil // It need not run while a majority keeps its data.
 	case len(survivors) < majority:
 		return false, ir.Errorf(ir.CodeUnavailable, "ledger %s has no majority without %s", record.Name, strings.Join(lost, ", "))
+	case isRetired && len(silent) > 0:
+		return false, ir.Errorf(ir.CodeUnavailable, "the retired ledger %s could lose its data, because replicas that have moved may "+
+			"still have empty disks, and %s do not answer; run `hopgate up %[1]s` on its hosts, and repeat the command",
+			record.Name, strings.Join(silent, ", "))
 	case len(silent) > 0:
 		return false, ir.Errorf(ir.CodeUnavailable, "ledger %s also needs %s; start that host or, if it is permanently lost "+
 			"too, name it with --also-lost", record.Name, strings.Join(silent, ", "))

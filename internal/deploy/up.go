@@ -53,11 +53,18 @@ type UpResult struct {
 // Up starts the selected processes that are not running, detached from the caller. It returns when
 // all selected ones are ready: agents listen, and replicas serve reads. If only a part of the network is
 // selected, a replica whose ledger has no quorum is no error. Nor is one in a bundle that awaits its first start. After an error, the processes that
-// did start keep running.
+// did start keep running. The replicas of a retired ledger start if they are named, or if that ledger runs.
 func Up(ctx context.Context, directory netdir.Directory, options Options) (UpResult, error) {
+	options.includesRetired = true
 	l, err := newLauncher(directory, options)
 	if err != nil {
 		return UpResult{}, err
+	}
+	if len(l.Names) == 0 {
+		if l.processes = l.probe.omitStoppedLedgers(ctx, l.current, l.processes); len(l.processes) == 0 {
+			return UpResult{}, ir.Errorf(ir.CodeInvalidArgument,
+				"the selection has only replicas of retired ledgers that are stopped; `hopgate up LEDGER` starts them")
+		}
 	}
 	if err := checkSingleMachine(l.processes); err != nil {
 		return UpResult{}, err
@@ -143,7 +150,7 @@ func (l *launcher) startAll(ctx context.Context, stopped []registry.Process) (in
 	}); err != nil {
 		return 0, err
 	}
-	isPartial := len(l.processes) < len(l.current.Records().Processes)
+	isPartial := !isWholeNetwork(l.current, l.processes)
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	if !isPartial {
@@ -169,6 +176,7 @@ func (l *launcher) startAll(ctx context.Context, stopped []registry.Process) (in
 			waitingCount.Add(1)
 			return cmp.Or(checkRunning(), l.checkCertificateWithPeers(ctx, process.Name, ledger))
 		}
+		isPartial := isPartial || ledger.Phase == registry.PhaseRetired // The others of its group need not run.
 		if isPartial && l.hasRunningMajority(ctx, ledger) {
 			err := l.waitUntilHealthy(quorumCtx, process.Name, checkRunning)
 			if ir.GetCode(err) != ir.CodeUnavailable {

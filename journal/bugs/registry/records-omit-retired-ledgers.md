@@ -24,4 +24,4 @@ Making `Records()` complete, with a second method for the others, was considered
 **Cost.** While a retired ledger is stopped, each list has a warning. If its addresses drop packets, each list also waits for the request timeout.
 `ledger losses` lists the open ranges also for a source that was retired before the backup, because the state does not have the backup's revision.
 
-**Left.** A drain omits a retired ledger's replicas also while they run (`TestKnownIssueDrainOmitsRunningRetiredReplicas`).
+Drains, `up` and `host replace` [followed later](host-replace-discards-retired-ledger.md).

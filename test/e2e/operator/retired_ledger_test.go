@@ -9,7 +9,6 @@ import (
 
 	"github.com/fallowmere/hopgate/client"
 	"github.com/fallowmere/hopgate/internal/deploy"
-	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/testnet"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -155,14 +154,16 @@ func TestLenderIsNotRetiredBeforeItsReleaseHasArrived(t *testing.T) {
 	network.MustRun("ledger", "retire", "b")
 }
 
-func TestKnownIssueDrainOmitsRunningRetiredReplicas(t *testing.T) {
+func TestDrainIncludesRunningRetiredReplicas(t *testing.T) {
 	t.Parallel()
 	network := testnet.Start(t, testnet.Options{Topology: pairTopology})
 	network.MustRun("ledger", "retire", "b")
 	selection := deploy.Selection{Host: network.LoadRegistry().GetProcess("b-r1").Host, Names: []string{"a-r1", "b-r1"}}
 	drainer, err := deploy.NewDrainer(t.Context(), network.Directory, selection)
 	network.RequireNoError(err)
-	knownissue.Expect(t, drainer.CountProcesses() == 1, "a drain ignores the running replica of a retired ledger")
+	if count := drainer.CountProcesses(); count != 2 {
+		t.Errorf("the drain has %d processes, expected a-r1 and the running b-r1", count)
+	}
 }
 
 func TestProcessListHasRetiredReplicasOnlyWhileTheyRun(t *testing.T) {
