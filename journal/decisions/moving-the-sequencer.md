@@ -94,3 +94,9 @@ revision 2 there, and the sequencer later committed another. Both had one term, 
 A ledger that restarts also waits for a witness with a longer omitted branch, because its query has only a revision
 number. A stopped witness could withhold its revisions, but the ledger may need some of them to check the witness's
 checkpoints. The wait is safe, and the restore of that witness ends it.
+
+## A witness with omitted revisions
+
+A restarted ledger refuses the old sequencer's answer if that has more revisions, which the move has omitted (`TestKnownIssueLedgerWaitsForAWitnessWithOmittedRevisions`).
+A term in the query would let the witness leave them out. That was not built, because it ends the wait only until the witness sees the move, which a relayer brings within seconds. The witness then stops,
+and a stopped witness counts for no ledger: if it has restarted, it never finishes its own rollback check. It needs a restore in either case, and that ends the wait.

@@ -15,6 +15,8 @@ on the guess that its operator had accepted the loss. The manual promises the op
 
 **Not fixed.** Undeclared snapshots without a restore equal the originals of a group whose member is gone, for which the flag exists. Only a witness finds that rollback
 (`TestKnownIssueForcedVolumeSnapshotsDoNotWaitForASurvivor`).
+Take the snapshots at a power cut after which the fourth member never returns: the three replicas read the same bytes and hear the same silence, and must serve. If the flag always waited for unnamed members,
+it would do nothing for originals, and the same run would need `--lost-replicas` in both cases.
 
 **Tests.** `TestForcedRecoveryWaitsForDiskThatMayHaveOnlyCopy`, `TestForcedRecoveryDoesNotWaitForLostReplicas`, `TestForcedRestoreWaitsForAnIntactSurvivor`, `TestForcedRestoreWaitsOnlyForAReplicaWithData`.
 

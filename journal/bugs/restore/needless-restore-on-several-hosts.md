@@ -13,3 +13,7 @@
 | A step on each host before step 2, with output for the operator | It covers containers, but breaks the documented steps |
 
 **Tests.** `TestNeedlessRestoreIsRefusedOnSeveralHosts`. Containers and stopped hosts still have nobody to ask: `TestKnownIssueNeedlessRestoreIsSignedIfNoReplicaRunsOnItsHosts`.
+
+**Why that stays.** In step 2 no process that can read those disks runs, so the command has the same inputs whether they are intact or lost. It can sign in both cases or refuse in both, and the latter refuses every true restore in containers.
+A later step cannot decide either: each host sees only its own disks, and the replicas that could compare them start with the signed revision. Only the third option gives step 2 another input.
+The needless restore keeps those disks and every block that they have applied.

@@ -47,3 +47,20 @@ So the restore drops it (`TestKnownIssueRestoreDropsABlockWhoseCommitTheSurvivor
 **A witness could separate those runs** if it has the block's checkpoint. That was not built. The comparison needs the block applied, so the truncation would have to move from the poll to a leader, behind a wait for
 the witnesses. A restore would then need witnesses that may be down or restored with it, and one replica of an earlier release would still make the group truncate in its poll. It helps only if that follower has the
 only surviving disk, and it gains the last entry of a replica that had failed already.
+
+## Keeping the survivor's tail: tried, and wrong
+
+The hope was one rule at restore time that keeps the follower's block and also ends the leader's [wait for the write of a commit](../../measurements/one-large-machine.md#the-wait-for-the-write-of-a-commit).
+
+**Attempt.** `getProvenIndex` returned the log's last index. The expected failure then passed, and six tests found a block that was never committed in the restored ledger, among them
+`TestRestoreAppliesNoUncommittedBlock` and `TestRestoreAfterTheStartDropsAnUncommittedBlock`. 100 simulator seeds with a rollback passed, so the simulator does not guard this rule.
+
+**No finer rule exists.** In a group of five, let a leader and one follower store block B, and stop that follower. In one run the other three then store B, and it is confirmed. In the other the leader fails, and they commit another block.
+If B and its replacement reach no other ledger, the restore has the same disk, backup and witnesses in both. Keeping B in the second run applies a call whose client was told otherwise, or gives its ID to a second message.
+So "keep B unless a witness contradicts it" is wrong too: only evidence for B is safe, and that exists only for blocks that have reached a witness.
+
+**The same holds for the leader's wait.** Its disk differs between those runs only by a write that follows the majority's acknowledgements. Without the wait, it confirms B while the disks are still equal.
+
+**What could shorten that wait** is a change of the replication, and not of the restore. Followers could acknowledge an entry from memory, and each member could store it, marked as proven, once a majority has done so.
+That is one round trip and one write instead of two writes. It should be safe, because a restarted member votes only after a poll, as in Viewstamped Replication.
+It was not built or modelled: it changes Raft's acknowledgements, the forwarders and the poll's floor, and needs a fallback for earlier releases. The follower above would then never store B, so the restore would lack it all the same.
