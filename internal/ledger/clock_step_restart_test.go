@@ -84,3 +84,21 @@ func TestRestartBeforeTheBlockOfASmallStepShortensNoWindow(t *testing.T) {
 		g.checkWindowsWithoutSteps(maxWindowShortening)
 	})
 }
+
+// The block of the first step is in the open entry when the second step starts a new sum.
+func TestCrashBeforeTheEntryOfAStepShortensNoWindow(t *testing.T) {
+	runSeeds(t, 12, func(t *testing.T, seed uint64) {
+		g := newTestGroup(t, seed, 4+int(seed%2), func(config *Config) { config.FinalityDelay = 6000 })
+		leader := g.waitForLeader()
+		g.startLoad(10 * time.Millisecond)
+		g.world.RunFor(3 * time.Second)
+		g.waitUntil("a new entry", 2*time.Second, func() bool { return len(leader.proposer.openEntry.blocks) == 1 })
+		for _, offset := range []time.Duration{200 * time.Millisecond, 220 * time.Millisecond} {
+			g.setClocks(offset, g.replicas...)
+			g.world.RunFor(350 * time.Millisecond)
+		}
+		g.world.PowerOff(leader.name)
+		g.world.RunFor(10 * time.Second)
+		g.checkWindowsWithoutSteps(maxWindowShortening)
+	})
+}

@@ -15,7 +15,7 @@ func (r *Replica) updateQuorumClock() {
 		return
 	}
 	isMeasured := r.clock.UpdateAsLeader(&clock.LeaderState{
-		LastBlockTime: r.proposer.lastBlockTime, AppliedTime: r.applied.Time,
+		LastBlockTime: r.proposer.lastBlockTime, AppliedTime: r.applied.Time, CommittedTime: max(r.pipeline.deliveredTime, r.applied.Time),
 		// Entry 1 is never a block.
 		IsLogNew: r.log.GetLast().Index <= 1, HasPendingBlock: r.log.GetLast().Index > max(r.applied.Index, 1) || len(r.proposer.proposals) > 0,
 		IsCheckingTime: r.proposer.witnesses.IsCheckingTime(), TickCount: r.node.GetTickCount(),

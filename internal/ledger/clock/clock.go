@@ -2,6 +2,7 @@
 package clock
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/ledger/eventloop"
@@ -50,6 +51,8 @@ type quorumClock struct {
 	limit          stepLimit
 	skipped        skippedTime
 	smallSteps     smallSteps
+	// uncommittedSteps has a leader's earlier values of skipped until the blocks that record them are committed.
+	uncommittedSteps []skippedTime
 	// inheritedBlockTime is that of the log's last block when this leader's time started.
 	inheritedBlockTime ir.Time
 	// lostTime is the sum of the backward steps that no forward step has undone. A member that has missed them
@@ -111,6 +114,8 @@ func New(env *eventloop.Loop, members *group.Group, config Config) *Clock {
 type LeaderState struct {
 	// LastBlockTime is that of the last closed block, or 0 before the leader may close one. AppliedTime is the last applied one's.
 	LastBlockTime, AppliedTime ir.Time
+	// CommittedTime is that of a committed block, or 0.
+	CommittedTime ir.Time
 	// IsLogNew is set if the log has never had a block, and HasPendingBlock if a closed block may not be applied.
 	IsLogNew, HasPendingBlock bool
 	// IsCheckingTime is set while the leader compares its time with the witnesses', and closes no block.
@@ -208,6 +213,7 @@ func (c *Clock) UpdateAsLeader(leader *LeaderState, readLastStamp func() Stamp) 
 		c.logRefusedStep(previousStep)
 		isMeasured = true
 	}
+	c.uncommittedSteps = slices.DeleteFunc(c.uncommittedSteps, func(earlier skippedTime) bool { return ToValue(leader.CommittedTime) > earlier.from })
 	if ToValue(leader.AppliedTime) > c.skipped.from {
 		c.skipped = skippedTime{}
 	}

@@ -23,9 +23,10 @@ type RecentSteps struct {
 }
 
 func (c *Clock) getRecentSteps() RecentSteps {
+	skipped := c.getUncommittedSkip()
 	return RecentSteps{
 		FinalityLag: c.ledgerOffset - c.offset, ReadLead: c.maxOffset - c.ledgerOffset,
-		SkippedFrom: c.skipped.from, SkippedSize: c.skipped.size,
+		SkippedFrom: skipped.from, SkippedSize: skipped.size,
 	}
 }
 

@@ -181,6 +181,19 @@ func (c *Clock) stepTime(step time.Duration, lastBlockTime ir.Time) {
 
 // recordStep accounts for a leader's step from the block time from.
 func (c *Clock) recordStep(step time.Duration, from, lastBlockTime ir.Time) {
+	if step != 0 && c.skipped.size > 0 && ToValue(lastBlockTime) > c.skipped.from {
+		c.uncommittedSteps = append(c.uncommittedSteps, c.skipped)
+	}
 	c.skipped.addStep(step, from, lastBlockTime)
 	c.lostTime = clampDuration(c.lostTime-step, 0, MaxValue)
+}
+
+// getUncommittedSkip returns the steps that a successor must record if its log ends before the last of them. That log
+// may lack the blocks of uncommittedSteps too. If it has them, a window ends later by their size twice.
+func (c *Clock) getUncommittedSkip() skippedTime {
+	sum := c.skipped
+	for _, earlier := range c.uncommittedSteps {
+		sum.size = min(sum.size+earlier.size, MaxValue)
+	}
+	return sum
 }

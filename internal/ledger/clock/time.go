@@ -14,7 +14,9 @@ func (c *Clock) IsKnown() bool { return c.isKnown }
 func (c *Clock) IsMedian() bool { return c.isMedian }
 
 // StopLeading drops what only a leader has.
-func (c *Clock) StopLeading() { c.isMedian, c.refusedStep = false, 0 }
+func (c *Clock) StopLeading() {
+	c.isMedian, c.refusedStep, c.skipped, c.uncommittedSteps = false, 0, c.getUncommittedSkip(), nil
+}
 
 // GetLedgerOffset returns the ledger's time minus the monotonic time.
 func (c *Clock) GetLedgerOffset() time.Duration { return c.ledgerOffset }

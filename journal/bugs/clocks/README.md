@@ -23,3 +23,4 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [With a slow oscillator on the leader, followers applied blocks early, and a lease read was stale](slow-oscillator-of-a-leader-makes-followers-early.md) | `TestSlowOscillatorOfALeaderCausesNoEarlyBlockAndNoStaleRead` |
 | [A restart kept a clock step, and forgot what the step still implied](restart-forgets-recent-steps.md) |  |
 | [After one large clock step, each small one restarted every open window](small-steps-restart-open-windows.md) | `TestWindowEndsLaterOnlyByTheClockStepsThatItSpans` |
+| [A leader's crash lost a clock step whose block was not replicated](leader-crash-loses-a-step.md) | `TestCrashBeforeTheEntryOfAStepShortensNoWindow` |

@@ -30,3 +30,6 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [A call that sent nothing waited for a link's rate limit](call-waits-for-debt-of-sends.md) | `TestCallDoesNotWaitForTheDebtOfSends` |
 | [Repeats of idempotency keys used up a link's rate limit](key-repeats-add-debt.md) | `TestRepeatsOfKeysAddNoDebtAtARateLimit` |
 | [After a rate limit was lowered, a new leader revived a repaid debt](lower-limit-revives-debt.md) | `TestLowerRateLimitRevivesNoRepaidDebtAtANewLeader` |
+| [A limit jumped to 1,024 messages/s whenever its queue was empty](limit-jumps-to-its-floor.md) | `TestLimitOfASlowLinkStaysNearItsCapacityOnceTheQueueIsEmpty` |
+| [A limit outlasted the slow period that had started it](limit-outlasts-a-slow-period.md) | `TestBacklogOfASlowPeriodDrainsAtTheCapacity` |
+| [A source's new leader filled an overloaded queue again](new-leader-fills-the-queue-again.md) | `TestNewLeaderContinuesTheLimitOfAnOverloadedLink` |
