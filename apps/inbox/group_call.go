@@ -23,6 +23,9 @@ const (
 // groupRulesVersion is the first rules version with consumer groups.
 const groupRulesVersion = 4
 
+// staleJoinRulesVersion is the first rules version in which a join without its worker's current lease frees no partition.
+const staleJoinRulesVersion = 5
+
 // maxGroupCallSize bounds the work of decoding a call.
 const maxGroupCallSize = 1024
 
@@ -126,7 +129,7 @@ func runGroupCall(ctx app.Context, call app.Call) ([]byte, error) {
 	case ActionAdvance:
 		err = advanceGroup(ctx, g, request.Cursor)
 	case ActionJoin, ActionCommit, ActionLeave:
-		err = runWorkerCall(ctx, call.Sender, g, request, &result)
+		err = runWorkerCall(ctx, call, g, request, &result)
 	default:
 		err = fmt.Errorf("action is %.80q, expected create, delete, advance, join, commit or leave", request.Action)
 	}
@@ -178,16 +181,16 @@ func advanceGroup(view app.View, g *group, cursor uint64) error {
 }
 
 // runWorkerCall ends the expired leases, except that of request: no other worker has had its partitions.
-func runWorkerCall(ctx app.Context, client string, g *group, request GroupCall, result *GroupResult) (err error) {
+func runWorkerCall(ctx app.Context, call app.Call, g *group, request GroupCall, result *GroupResult) (err error) {
 	g.removeExpiredWorkers(getTime(ctx), request.Lease)
 	index := g.findLease(request.Lease)
-	if index >= 0 && g.workers[index].client == client {
+	if index >= 0 && g.workers[index].client == call.Sender {
 		err = commitCursor(ctx, g, request.Lease, request.Cursor)
 	} else if request.Action != ActionJoin {
 		err = newFencedError(g.name, request.Lease)
 	}
 	if err == nil && request.Action == ActionJoin {
-		index, err = joinGroup(ctx, client, g, request)
+		index, err = joinGroup(ctx, call, g, request)
 	}
 	if err != nil {
 		return err
@@ -218,22 +221,29 @@ func commitCursor(view app.View, g *group, lease, cursor uint64) error {
 }
 
 // joinGroup returns the index of the worker.
-func joinGroup(ctx app.Context, client string, g *group, request GroupCall) (int, error) {
+func joinGroup(ctx app.Context, call app.Call, g *group, request GroupCall) (int, error) {
 	if err := CheckName("worker", request.Worker); err != nil {
 		return 0, err
 	}
 	if limit := uint64(MaxLeaseTimeout.Milliseconds()); request.TimeoutMs == 0 || request.TimeoutMs > limit {
 		return 0, fmt.Errorf("timeout_ms is %d, expected 1 to %d", request.TimeoutMs, limit)
 	}
-	index := slices.IndexFunc(g.workers, func(w worker) bool { return w.name == request.Worker && w.client == client })
+	index := slices.IndexFunc(g.workers, func(w worker) bool { return w.name == request.Worker && w.client == call.Sender })
 	if index < 0 {
 		if index = len(g.workers); index == MaxWorkerCount {
 			return 0, fmt.Errorf("group %q has %d workers, which is the limit", g.name, MaxWorkerCount)
 		}
-		g.workers = append(g.workers, worker{name: request.Worker, client: client})
+		g.workers = append(g.workers, worker{name: request.Worker, client: call.Sender})
 	}
-	g.workers[index].timeout = ir.Duration(request.TimeoutMs)
-	g.replaceLease(index, app.AllocateNumber(ctx, leaseKey))
+	w, lease := &g.workers[index], app.AllocateNumber(ctx, leaseKey)
+	if call.RulesVersion >= staleJoinRulesVersion && w.lease != 0 && w.lease != request.Lease {
+		// This may be a delayed join, whose worker is processing entries under w.lease. So no other worker may get them yet.
+		g.movePartitions(w.lease, lease, PartitionCount)
+		w.lease, w.timeout = lease, max(w.timeout, ir.Duration(request.TimeoutMs))
+		return index, nil
+	}
+	w.timeout = ir.Duration(request.TimeoutMs)
+	g.replaceLease(index, lease)
 	return index, nil
 }
 

@@ -262,3 +262,24 @@ func TestWorkersThatJoinPauseAndDieSkipNoEntryAndEndBalanced(t *testing.T) {
 		}
 	}
 }
+
+func TestDelayedJoinFreesNoPartitionOfItsRepeat(t *testing.T) {
+	f := newFixture(t, 1)
+	f.createFirstGroup("g")
+	join := buildJoin("g", "first", 0, 0)
+	repeatLease := f.callGroup(join).Lease
+	secondLease := f.callGroup(buildJoin("g", "second", 0, 0)).Lease
+	f.callGroup(join) // The first worker processes all partitions under repeatLease meanwhile.
+	secondLease = f.callGroup(buildJoin("g", "second", secondLease, 0)).Lease
+	if count := len(f.readAssignment(secondLease)); count != 0 {
+		t.Errorf("the second worker has %d partitions, expected none before the first has stopped", count)
+	}
+	fenced := f.callGroup(buildJoin("g", "first", repeatLease, 0))
+	if !fenced.ShouldRejoin {
+		t.Error("ShouldRejoin is false for a worker with all partitions, expected true")
+	}
+	f.callGroup(buildJoin("g", "first", fenced.Lease, 0))
+	if count := len(f.readAssignment(f.callGroup(buildJoin("g", "second", secondLease, 0)).Lease)); count != inbox.PartitionCount/2 {
+		t.Errorf("the second worker has %d partitions, expected half of %d", count, inbox.PartitionCount)
+	}
+}
