@@ -26,6 +26,9 @@ func TestInboxCallDoesNotWaitBehindARateLimitedCall(t *testing.T) {
 		if err := sdk.CommitInbox(ctx, "A", 1); err != nil {
 			t.Errorf("CommitInbox returned %v, expected no error", err)
 		}
+		if _, err := sdk.Call(ctx, "A", client.Call{Application: "governance"}); err != nil {
+			t.Errorf("the call of another application returned %v, expected no error", err)
+		}
 	})
 }
 

@@ -57,7 +57,7 @@ func (c *Client) executeKeyedWrite(
 	}
 	limit := c.getKeyedLimit(write.ledger)
 	defer limit.writeCount.Add(-1)
-	if limit.writeCount.Add(1) > maxUnbatchedKeyedWrites || c.hasRateLimit(write.ledger) {
+	if limit.writeCount.Add(1) > maxUnbatchedKeyedWrites || getSizeBound(value) > maxUnbatchedKeyedBytes || c.hasRateLimit(write.ledger) {
 		if result, isFinal, err := c.tryBatchedSend(ctx, write, value, options.key); isFinal {
 			return result, err
 		}

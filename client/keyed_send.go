@@ -15,6 +15,9 @@ import (
 // A shared one costs a producer of the client's share, which would double the cost of a process that sends once.
 const maxUnbatchedKeyedWrites = 16
 
+// maxUnbatchedKeyedBytes is the size beyond which a send does too, so that those which wait for one link cannot fill the keyedLimit.
+const maxUnbatchedKeyedBytes = maxKeyedBytes / maxUnbatchedKeyedWrites
+
 // ErrProducerKeysUnsupported is the error of Producer.Send for a message with an IdempotencyKey below rules version 4.
 var ErrProducerKeysUnsupported error = ir.Errorf(ir.CodeInvalidArgument, "below rules version 4, a Producer does not accept "+
 	"a message with an IdempotencyKey; use Client.Send, or run `hopgate registry activate-rules`")

@@ -10,10 +10,13 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/fallowmere/hopgate/client"
 	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/proto/hopgate/v1/hopgatev1connect"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 // countSendsTo counts the sends of transaction whose payloads start with the name destination.
@@ -243,5 +246,44 @@ func TestKnownIssueRefusalAfterALeadersFailureDelaysAProducersOtherDestinations(
 		isDelayed := len(ledger.getPayloads()) == 0
 		mustSucceed(t, producer.Close(t.Context()))
 		knownissue.Expect(t, isDelayed, "a message to C waits over 5 s behind a refused one to B whose first transmission has no answer")
+	})
+}
+
+func TestRecoveringChannelDelaysNoOtherDestination(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		ledger, sdk := startLedgerWithUnansweredSendToB(t)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := sdk.Send(ctx, "A", newMessageTo("B", 0))
+		expectUnknownFate(t, err)
+		producer := newProducer(t, sdk, client.ProducerOptions{})
+		for _, destination := range []string{"B", "C"} {
+			mustSucceed(t, producer.Send(t.Context(), newMessageTo(destination, 1), func(ir.MessageID, error) {}))
+		}
+		time.Sleep(time.Second)
+		expectPayloads(t, ledger, "C1")
+		mustSucceed(t, producer.Close(t.Context()))
+		expectPayloads(t, ledger, "C1", "B0", "B1")
+	})
+}
+
+func TestLargeKeyedSendsThatWaitForALinkDelayNoOtherDestination(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		_, sdk := startLedgerThatRefusesB(t, 10*time.Second)
+		mustSucceed(t, sdk.ReviseLedger("A", func(ledger *registry.Ledger) { ledger.Limits.PayloadBytes = ir.MaxPayloadSize }))
+		sendLarge := func(ctx context.Context, destination string, index int) error {
+			payload := []byte(strings.Repeat(destination, ir.MaxPayloadSize))
+			_, err := sdk.Send(ctx, "A", client.Message{Destination: destination, Payload: payload, IdempotencyKey: fmt.Sprint(destination, index)})
+			return err
+		}
+		var sends errgroup.Group
+		for index := range 8 {
+			sends.Go(func() error { return sendLarge(t.Context(), "B", index) })
+		}
+		time.Sleep(time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		mustSucceed(t, sendLarge(ctx, "C", 0))
+		mustSucceed(t, sends.Wait())
 	})
 }

@@ -114,7 +114,7 @@ func (q *sendQueue) iterateHeads() iter.Seq[*operation] {
 }
 
 // takeOperations offers the operations to tryTake, oldest first, and removes them until it returns false. It skips the
-// destinations that are not due at now, and those for which isHeld is true by then.
+// destinations that are not due at now, and those for which isHeld is true before or after tryTake.
 func (q *sendQueue) takeOperations(now time.Time, isHeld func(ir.LedgerID) bool, tryTake func(*operation) bool) {
 	remaining := make(queueHeap, 0, len(q.queues))
 	for _, candidate := range q.queues {
@@ -132,6 +132,9 @@ func (q *sendQueue) takeOperations(now time.Time, isHeld func(ir.LedgerID) bool,
 			continue
 		}
 		if !tryTake(oldest.operations[0]) {
+			if isHeld(oldest.destination) {
+				continue
+			}
 			return
 		}
 		q.addToTotals(oldest, oldest.operations[0], -1)

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -30,15 +31,27 @@ func (p *Producer) isFullBatch(count, bytes int) bool {
 }
 
 // takeBatch moves the oldest operations that limits allow from the queue into a new transaction, up to the first one
-// that its channel does not admit. It returns nil if there is none.
+// that its channel does not admit. A recovery holds only its own destination. It returns nil if there is none.
 func (p *Producer) takeBatch(limits batchLimits, now time.Time) *transaction {
 	maxCount := min(p.queue.count, p.getMaxBatchLength())
 	batch := &transaction{ClientTransaction: ir.ClientTransaction{Ledger: p.ledger, Sender: p.client.Name()}}
 	if len(limits) == 0 {
 		batch.operations = make([]*operation, 0, maxCount)
 	}
-	p.queue.takeOperations(now, limits.holdsDestination, func(queued *operation) bool {
-		if len(batch.operations) == maxCount || batch.size > 0 && batch.size+queued.size > maxBatchBytes || !p.admitOperation(queued, batch) {
+	var recovering []ir.LedgerID
+	isHeld := func(destination ir.LedgerID) bool {
+		return limits.holdsDestination(destination) || slices.Contains(recovering, destination)
+	}
+	p.queue.takeOperations(now, isHeld, func(queued *operation) bool {
+		if len(batch.operations) == maxCount || batch.size > 0 && batch.size+queued.size > maxBatchBytes {
+			return false
+		}
+		if !p.admitOperation(queued, batch) {
+			p.withChannel(queued, func() {
+				if queued.channel.IsRecovering() {
+					recovering = append(recovering, getDestination(queued.value))
+				}
+			})
 			return false
 		}
 		limits.chargeOperation(getDestination(queued.value))

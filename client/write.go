@@ -149,7 +149,8 @@ func (c *Client) executeWithKey(
 type sharedProducerKey struct {
 	ledger        ir.LedgerID
 	operationType reflect.Type
-	// application is set for the inbox's calls. They send nothing, and a worker's lease depends on them.
+	// application is set for the calls of a known application, so that one that waits for a link holds back no other
+	// application's. A worker's lease depends on those of the inbox.
 	application string
 	// destination is set while a refusal holds all sends of the common producer, so that a congested path holds back no other.
 	destination ir.LedgerID
@@ -157,7 +158,7 @@ type sharedProducerKey struct {
 
 func (c *Client) getSharedProducer(ledger ir.LedgerID, value ir.Operation) *Producer {
 	key := sharedProducerKey{ledger: ledger, operationType: reflect.TypeOf(value)}
-	if call, isCall := value.(*ir.Call); isCall && call.Application == inbox.Name {
+	if call, isCall := value.(*ir.Call); isCall && (call.Application == inbox.Name || c.Registry().GetApplication(call.Application) != nil) {
 		key.application = call.Application
 	}
 	c.mutex.Lock()
