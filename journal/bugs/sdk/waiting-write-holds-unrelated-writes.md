@@ -10,4 +10,5 @@
 
 **Cost.** A client takes one producer of its share per application that it calls, and one for large keyed sends.
 
-**Limit.** Keyed calls always take their keys' own transactions, so 768 or 8 MiB of them that wait for a link still hold the other keyed calls to that ledger.
+**Open.** Keyed calls always take their keys' own transactions, so 768 or 8 MiB of them that wait for a link still hold the other keyed calls to that ledger (`TestKnownIssueWaitingKeyedCallsHoldThoseOfOtherApplications`).
+Each keeps its stream while it waits, so a bound per application would exceed the client's share of streams.
