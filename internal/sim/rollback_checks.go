@@ -89,9 +89,9 @@ func (l *ledgerState) hasClaimedBlock(claim *event.Claim) bool {
 	return height < uint64(len(l.blocks)) && *claim == *event.NewClaim(claim.Link, l.blocks[height].checkpoint)
 }
 
-// isFromBeforeRollback reports whether a leader can have proposed block before the rollback.
+// isFromBeforeRollback reports whether a leader that was elected before the rollback can have proposed block.
 func (r *rollback) isFromBeforeRollback(block *blockRecord) bool {
-	return block.time <= r.maxBlockTime && block.admittedAt.UnixMilli() <= int64(r.time)
+	return block.time <= r.maxBlockTime && block.admittedAt.UnixMilli() <= int64(r.maxAdmissionTime)
 }
 
 // mayTruncate reports whether the restore may drop the blocks of l from height on, because l has not served since.
