@@ -115,6 +115,8 @@ type LinkStatus struct {
 	BlockedSince ir.Time
 	// WindowEnd is when the challenge window of the oldest claimed and undelivered batch ends, or 0.
 	WindowEnd ir.Time
+	// FalseClaimAt is when a claim was last proved false, or 0.
+	FalseClaimAt ir.Time
 	// ClaimedHeight is the highest height among the delivered checkpoint and the latest valid claims.
 	ClaimedHeight uint64
 	// Counters are totals for metrics, such as "claims" or "challenges".

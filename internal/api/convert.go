@@ -199,7 +199,7 @@ func (c converter) convertOverview(ledger ir.LedgerID, overview inspect.Overview
 			return &hopgatev1.InboundLink{
 				Link: c.convertLink(link.Link), Cursor: link.Cursor, AcceptedAt: convertTime(link.AcceptedAt), Packets: link.Packets,
 				Blocked: link.Status.Blocked, BlockedSince: convertTime(link.Status.BlockedSince), Counters: link.Status.Counters,
-				WindowEnd: convertTime(link.Status.WindowEnd),
+				WindowEnd: convertTime(link.Status.WindowEnd), FalseClaimAt: convertTime(link.Status.FalseClaimAt),
 			}
 		}),
 		AvoidedLinks: convertAll(overview.AvoidedLinks, c.convertAvoidedLink),

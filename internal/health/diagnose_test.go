@@ -96,6 +96,14 @@ func (o observation) delayBusyLink(acceptedCount uint64) {
 	inbound.Cursor, inbound.AcceptedAt = acceptedCount, timestamppb.New(o.Time)
 }
 
+// challengeClaim adds a recent challenge on A->B, on which a claim was proved false age ago.
+func (o observation) challengeClaim(age time.Duration) {
+	o.addRefusal(ir.CodeClaimChallenged, time.Second)
+	o.Ledgers["B"].Overview.Inbound = []*hopgatev1.InboundLink{{
+		Link: &hopgatev1.Link{Id: 2, From: "A", To: "B"}, Counters: map[string]uint64{"lies": 1}, FalseClaimAt: timestamppb.New(o.Time.Add(-age)),
+	}}
+}
+
 func (o observation) addRefusal(code ir.Code, age time.Duration) {
 	ledger := o.Ledgers["B"]
 	ledger.Refusals = []client.Refusal{{Code: code, Time: o.Time.Add(-age), Link: &client.Link{From: "A", To: "B"}}}
@@ -174,6 +182,8 @@ func TestDiagnose(t *testing.T) {
 			[]string{"degraded link A->B (light_client): window_extended"}},
 		{"an open window does not explain a cursor that stays away", func(o observation) { o.delayBusyLink(40) },
 			[]string{"stuck link A->B (light_client): relay_late"}},
+		{"a false claim is reported", func(o observation) { o.challengeClaim(time.Second) }, []string{"degraded evidence B: false_claim"}},
+		{"an old false claim does not make a challenged one false", func(o observation) { o.challengeClaim(24 * time.Hour) }, nil},
 		{"a window that has ended explains nothing", func(o observation) { o.stallLink(-time.Minute) },
 			[]string{"stuck link A->B (light_client): relay_late"}},
 		{"a firewall before every transport port blames no process", func(o observation) {

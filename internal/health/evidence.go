@@ -73,7 +73,10 @@ func (d *diagnosis) diagnoseEvidence(receiver *registry.Ledger) (findings []Find
 		link, profile := inbound.Link, d.Registry.GetProfile(ir.LinkID(inbound.Link.Id))
 		at, isChallenged := challenges[client.Link{From: link.From, To: link.To, Protocol: link.Protocol}]
 		// A challenge alone may be a watcher's error. Only the sender's certificate proves a claim false.
-		if isChallenged && inbound.Counters["lies"] > 0 && profile != nil {
+		if inbound.FalseClaimAt != nil {
+			at = inbound.FalseClaimAt.AsTime()
+		}
+		if isChallenged && inbound.Counters["lies"] > 0 && d.Time.Sub(at) <= d.Window && profile != nil {
 			problem := describeFreeze(profile, "a proposer of "+d.Registry.FormatLink(profile.ID)+
 				" signed a false claim; a watcher challenged it, and nothing from it was executed")
 			problem.Cause = CauseFalseClaim

@@ -28,3 +28,12 @@ At commit 50b57db seven of those seeds failed, and 16 more of 3,001 to 8,000. La
 
 Seed 544 of 03c9deb3 failed `applied_before_final` and `block_time`. The simulated operator skipped both witnesses of a rebooted ledger whose clocks were 4 s ahead, so the ledger started from those clocks, as the manual says.
 Every printed remedy that skips a witness requires right clocks, and the operator's other skip checked that. The skip after a rollback now checks it too. No check was changed.
+
+## A leader that outlived the rollback
+
+Seed 13844 of 7c754050 failed `rollback`: "keeps the uncommitted block 594". A leader was cut off, and closed blocks for 0.4 s after the rollback of the others. It was then elected again, and the ledger stopped without serving.
+The checker took its last block for one of a ledger in service, only because it was later than the rollback. The restore then dropped all those blocks, as required.
+
+The checker's bounds now last while a survivor still leads in its earlier term. Such blocks must still be dropped by the restore, and must not be served. With only that change the seed passes, and counts `unproven_repeat_dropped`.
+
+Seed 11760 of 7c754050 failed `slow_settlement` like seed 7944, with a full outbox and a full `early_bytes`. That is [open](../bugs/retry/channel-between-two-full-quotas.md).

@@ -132,7 +132,7 @@ func (Protocol) GetStatus(link *protocol.Link) protocol.LinkStatus {
 	status := protocol.LinkStatus{Counters: map[string]uint64{
 		"claims": current.claimCount, "challenges": current.challengeCount, "answers": current.answerCount, "lies": current.lieCount,
 	}}
-	status.ClaimedHeight = current.getClaimedHeight()
+	status.ClaimedHeight, status.FalseClaimAt = current.getClaimedHeight(), current.lastRemovalAt
 	firstHeight := max(current.passedHeight, link.Profile.From.Incarnation.GetOffset()) + 1
 	for _, stored := range current.listClaims(firstHeight, ^uint64(0), maxStatusClaimCount) {
 		claimed := current.getStatus(stored.checkpoint)

@@ -35,3 +35,4 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [A retired ledger ignored roles and rotations, and one that was cut off never learned of its retirement](retired-ledger-ignores-revisions.md) | `TestRolesAndKeysChangeOnARetiredLedger` |
 | [A retirement locked the collateral of open loans, and a retired ledger still took calls](retirement-strands-application-state.md) | `TestLedgerWithAnOpenLoanIsNotRetired` |
 | [An application's upgrade stopped the running replicas of a retired ledger](upgrade-stops-retired-replicas.md) | `TestBinariesOfARetiredLedgerAreCheckedWhileItRuns` |
+| [Replacing the hosts one by one discarded every disk of a retired ledger](host-replace-discards-retired-ledger.md) | `TestRunningRetiredLedgerKeepsItsDataWhileEveryHostIsReplaced` |

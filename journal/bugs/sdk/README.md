@@ -89,3 +89,5 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [A small call failed with `too_large` because of other goroutines' calls](concurrent-calls-get-too-large.md) | `TestCallFailsOnlyIfItExceedsTheBudgetAlone` |
 | [Workers got no entry if a call took longer than their lease](lease-ends-before-its-answer.md) | `TestLeaseOutlastsTheCallsThatRenewIt` |
 | [A refused transaction that a failed leader may have saved delays a producer's other destinations](undivided-transaction-delays-other-destinations.md) | `TestKnownIssueRefusalAfterALeadersFailureDelaysAProducersOtherDestinations` |
+| [A delayed join freed partitions that its worker was processing](delayed-join-frees-partitions.md) | `TestDelayedJoinFreesNoPartitionOfItsRepeat` |
+| [A write that waited for one link held unrelated writes of its Go client](waiting-write-holds-unrelated-writes.md) | `TestInboxCallDoesNotWaitBehindARateLimitedCall` |

@@ -1370,7 +1370,9 @@ type InboundLink struct {
 	BlockedSince *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=blocked_since,json=blockedSince,proto3" json:"blocked_since,omitempty"`
 	Counters     map[string]uint64      `protobuf:"bytes,7,rep,name=counters,proto3" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// As in FindArrivalResponse.
-	WindowEnd     *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=window_end,json=windowEnd,proto3" json:"window_end,omitempty"`
+	WindowEnd *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=window_end,json=windowEnd,proto3" json:"window_end,omitempty"`
+	// When a claim was last proved false. Releases up to 54749450 do not set it.
+	FalseClaimAt  *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=false_claim_at,json=falseClaimAt,proto3" json:"false_claim_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1457,6 +1459,13 @@ func (x *InboundLink) GetCounters() map[string]uint64 {
 func (x *InboundLink) GetWindowEnd() *timestamppb.Timestamp {
 	if x != nil {
 		return x.WindowEnd
+	}
+	return nil
+}
+
+func (x *InboundLink) GetFalseClaimAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.FalseClaimAt
 	}
 	return nil
 }
@@ -2077,7 +2086,7 @@ const file_hopgate_v1_types_proto_rawDesc = "" +
 	"\x06ledger\x18\x02 \x01(\tR\x06ledger\x12$\n" +
 	"\x04link\x18\x03 \x01(\v2\x10.hopgate.v1.LinkR\x04link\x12\x19\n" +
 	"\bdelay_ms\x18\x04 \x01(\x04R\adelayMs\x12\x14\n" +
-	"\x05limit\x18\x05 \x01(\x04R\x05limit\"\xb8\x03\n" +
+	"\x05limit\x18\x05 \x01(\x04R\x05limit\"\xfa\x03\n" +
 	"\vInboundLink\x12$\n" +
 	"\x04link\x18\x01 \x01(\v2\x10.hopgate.v1.LinkR\x04link\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12;\n" +
@@ -2088,7 +2097,8 @@ const file_hopgate_v1_types_proto_rawDesc = "" +
 	"\rblocked_since\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\fblockedSince\x12A\n" +
 	"\bcounters\x18\a \x03(\v2%.hopgate.v1.InboundLink.CountersEntryR\bcounters\x129\n" +
 	"\n" +
-	"window_end\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\twindowEnd\x1a;\n" +
+	"window_end\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\twindowEnd\x12@\n" +
+	"\x0efalse_claim_at\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\ffalseClaimAt\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd9\x02\n" +
@@ -2203,15 +2213,16 @@ var file_hopgate_v1_types_proto_depIdxs = []int32{
 	21, // 26: hopgate.v1.InboundLink.blocked_since:type_name -> google.protobuf.Timestamp
 	20, // 27: hopgate.v1.InboundLink.counters:type_name -> hopgate.v1.InboundLink.CountersEntry
 	21, // 28: hopgate.v1.InboundLink.window_end:type_name -> google.protobuf.Timestamp
-	21, // 29: hopgate.v1.Stream.oldest_time:type_name -> google.protobuf.Timestamp
-	21, // 30: hopgate.v1.Stream.overdue_since:type_name -> google.protobuf.Timestamp
-	21, // 31: hopgate.v1.StalledChannel.since:type_name -> google.protobuf.Timestamp
-	21, // 32: hopgate.v1.ApplicationState.deferred_since:type_name -> google.protobuf.Timestamp
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	21, // 29: hopgate.v1.InboundLink.false_claim_at:type_name -> google.protobuf.Timestamp
+	21, // 30: hopgate.v1.Stream.oldest_time:type_name -> google.protobuf.Timestamp
+	21, // 31: hopgate.v1.Stream.overdue_since:type_name -> google.protobuf.Timestamp
+	21, // 32: hopgate.v1.StalledChannel.since:type_name -> google.protobuf.Timestamp
+	21, // 33: hopgate.v1.ApplicationState.deferred_since:type_name -> google.protobuf.Timestamp
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_hopgate_v1_types_proto_init() }
