@@ -7,6 +7,6 @@
 **Cause.** The finding needed a recent challenge and a count of lies above 0. That count is never reset.
 
 **Fix.** The overview has the time of the last proof, which the protocol stored already, and the finding needs that to be within `--since`. A replica of an earlier release lacks the field, and gets the earlier rule.
-The removal's entry in the refusal log has the same code as a challenge, and repeats of a code share one entry, so the log could not tell.
+The removal's entry in the refusal log differs from a challenge only in its text, which I did not want to parse.
 
 **Test.** Two cases of `TestDiagnose`. The tester's script passes.
