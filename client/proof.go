@@ -44,7 +44,10 @@ func (c *Client) GetProofByDigest(ctx context.Context, id ir.MessageID, digest i
 	isUnasked := query.digest == ""
 	if query.digest = source.Digest; isUnasked && (query.digest != "" || isMatched) {
 		var proof *ir.Proof
-		if proof, destinationErr = c.readProof(ctx, id.Destination, query); !needsSourceProof(destinationErr) {
+		proof, destinationErr = c.readProof(ctx, id.Destination, query)
+		// A resolved message has no outcome to wait for, and the source's error says so.
+		isFinal := source.Resolved && ir.GetCode(destinationErr) == ir.CodeUnknownMessage
+		if !needsSourceProof(destinationErr) && !isFinal {
 			return proof, destinationErr
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"math"
+	"slices"
+	"sync"
 
 	"github.com/fallowmere/hopgate/ir"
 	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
@@ -37,8 +39,8 @@ func (c *Client) AdvanceStream(ctx context.Context, source, destination, applica
 // Resolve settles a message that is blocked by BlockedByOperator with outcome, and so runs its outcome
 // callback. It needs an administrator, who must have found out whether the message executed.
 //
-// The destination must answer, unless it is retired. If its history still has the decision, Resolve refuses an outcome
-// that contradicts it, and gives the callback the decision's result.
+// The destination must answer, unless it is retired and stopped. If its history still has the decision, Resolve refuses
+// an outcome that contradicts it, and gives the callback the decision's result.
 func (c *Client) Resolve(ctx context.Context, id ir.MessageID, outcome ir.Outcome) error {
 	if _, err := c.resolveMessageID(ctx, id); err != nil {
 		return err
@@ -80,9 +82,23 @@ func (c *Client) matchDecision(ctx context.Context, id ir.MessageID, outcome ir.
 	}
 	query.digest = source.GetStatus().GetDigest()
 	request := &hopgatev1.GetDestinationStatusRequest{Id: query.text, Digest: query.digest}
+	probeCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	isRetired := func() bool { return c.Registry().GetPhase(id.Destination) == registry.PhaseRetired }
+	isRunning := sync.OnceValue(func() bool {
+		replicas, _ := c.ListReplicas(probeCtx, name) // The read reports an unknown name.
+		return slices.ContainsFunc(replicas, func(replica ReplicaStatus) bool { return replica.Err == nil })
+	})
+	if isRetired() {
+		go isRunning() // A destination that drops packets then costs only one timeout.
+	}
 	decision, err := readByName(ctx, c, name, service.GetDestinationStatus, request)
-	if err != nil && c.Registry().GetPhase(id.Destination) == registry.PhaseRetired { // It may never answer again.
-		return outcome, ctx.Err()
+	if err != nil && isRetired() {
+		if isRunning() {
+			return outcome, ir.Errorf(ir.CodeUnavailable, "the retired ledger %s runs, but cannot show its decision; run `hopgate up %[1]s` "+
+				"on its hosts or, only if its data is lost, `hopgate down %[1]s`: %v", name, err)
+		}
+		return outcome, ctx.Err() // It may never answer again.
 	}
 	if err != nil || !query.hasDecided(decision) {
 		return outcome, err

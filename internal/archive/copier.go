@@ -69,6 +69,7 @@ func (c *copier) run(ctx context.Context) (err error) {
 		overview, err := c.Client.GetOverview(ctx, c.ledger.Name)
 		restore := overview.GetRestore()
 		if err == nil {
+			c.result.IsSkipped = false
 			err = c.copyRecords(ctx, restore)
 		}
 		switch code := ir.GetCode(err); {
@@ -80,9 +81,14 @@ func (c *copier) run(ctx context.Context) (err error) {
 			continue // The next round reports the gap.
 		case code == ir.CodeUnavailable && (c.Follow || len(c.Ledgers) == 0) &&
 			c.Client.RefreshRegistry(ctx).GetPhase(c.ledger.ID) == registry.PhaseRetired:
-			c.warn("it is retired and does not answer, so this run copies no more of its history")
-			c.result.IsSkipped = true
-			return nil
+			if !c.result.IsSkipped {
+				c.warn("it is retired and does not answer, so the archive may lack the end of its history")
+			}
+			if c.result.IsSkipped = true; !c.Follow {
+				return nil
+			}
+			timeutil.Sleep(ctx, retryInterval)
+			continue
 		case !c.Follow:
 			return err
 		case code == ir.CodeUnauthorized && overview != nil && overview.Revision < c.Client.Registry().Revision():

@@ -198,6 +198,7 @@ func (l *launcher) lockGroups(
 	if err != nil {
 		return nil, err
 	}
+	defer func(ctx context.Context) { err = l.explainConflict(ctx, name, groups, err) }(ctx)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	timer := time.AfterFunc(l.Timeout, cancel)
@@ -225,6 +226,22 @@ func (l *launcher) lockGroups(
 		}
 	}
 	return unlock, err
+}
+
+// explainConflict returns the error of checkTolerance instead of err, if err names a restart that is only announced.
+// Commands that all fail on the same members would otherwise name each other.
+func (l *launcher) explainConflict(ctx context.Context, name string, groups []topology.QuorumGroup, err error) error {
+	if pending, ok := errors.AsType[*pendingRestartError](err); !ok || pending.hasLease {
+		return err
+	}
+	failures := map[string]error{}
+	_ = l.checkMembers(ctx, listPeers(name, groups), nil, failures) // Without peers it finds no pending restart.
+	for _, group := range groups {
+		if cause := checkTolerance(name, group, failures); cause != nil && ctx.Err() == nil {
+			return cause
+		}
+	}
+	return err
 }
 
 // tryLockGroups is one attempt of lockGroups. Each restart announces itself before it asks the other members, so at

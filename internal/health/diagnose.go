@@ -57,7 +57,8 @@ func Diagnose(observed Observation) []Finding {
 		)
 	}
 	return slices.Concat(processes, ledgers, links, evidence, traffic,
-		d.diagnoseVersions(), d.diagnosePlacement(), d.diagnoseHandover(), d.diagnoseOperatorCertificate())
+		d.diagnoseVersions(), d.diagnosePlacement(), d.diagnoseHandover(), d.diagnoseOperatorCertificate(),
+		d.diagnoseUnprobedCertificates())
 }
 
 func (d *diagnosis) listMembers(ledger *registry.Ledger) []string {

@@ -55,13 +55,13 @@ func readLocalState(directory netdir.Directory, process *registry.Process) (loca
 		entries, err := os.ReadDir(directory.GetDataDirectory(process.Name))
 		local.IsDataMissing = errors.Is(err, fs.ErrNotExist) || err == nil && len(entries) == 0
 	}
-	local.CertificateExpiry = readCertificateExpiry(directory, process.Name)
+	local.CertificateExpiry = readCertificateExpiry(directory.GetProcessDirectory(process.Name))
 	return local
 }
 
-// readCertificateExpiry returns zero if directory has no readable certificate of the process called name.
-func readCertificateExpiry(directory netdir.Directory, name string) time.Time {
-	path := filepath.Join(directory.GetProcessDirectory(name), keys.CredentialsFile)
+// readCertificateExpiry returns zero if keyDirectory, that of a process or a client, has no readable certificate.
+func readCertificateExpiry(keyDirectory string) time.Time {
+	path := filepath.Join(keyDirectory, keys.CredentialsFile)
 	pair, err := tls.LoadX509KeyPair(path, path)
 	if err != nil {
 		return time.Time{}

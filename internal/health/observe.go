@@ -49,6 +49,8 @@ type Observation struct {
 	UnstartedLedgers []string
 	// OperatorCertificateExpiry is that of netdir.OperatorTool, or zero if the directory lacks its certificate.
 	OperatorCertificateExpiry time.Time
+	// UnprobedCertificateExpiries has, by name, those of the directory's unrevoked clients and retired replicas.
+	UnprobedCertificateExpiries map[string]time.Time
 }
 
 // LedgerObservation is what a ledger's API answered. Overview is nil if Err is set.
@@ -95,7 +97,8 @@ func (o *Observer) NewTLSConfig(processName string) *tls.Config { return o.newTL
 // ObserveNetwork observes every ledger and process once. It reads about maxClosedCount closed channels per ledger.
 func (o *Observer) ObserveNetwork(ctx context.Context, window time.Duration, maxClosedCount int) Observation {
 	observed := Observation{Registry: o.Client.RefreshRegistry(ctx), Time: time.Now(), Window: window}
-	observed.OperatorCertificateExpiry = readCertificateExpiry(o.directory, netdir.OperatorTool)
+	observed.OperatorCertificateExpiry = readCertificateExpiry(o.directory.GetProcessDirectory(netdir.OperatorTool))
+	observed.UnprobedCertificateExpiries = readUnprobedExpiries(o.directory, observed.Registry)
 	for _, record := range observed.Registry.Records().Ledgers { // First, because a leader may consume a permit meanwhile.
 		if o.directory.HasRestorePermit(record.Name, record.Incarnation) {
 			observed.PermittedLedgers = append(observed.PermittedLedgers, record.Name)

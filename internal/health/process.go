@@ -35,6 +35,8 @@ type processSymptom struct {
 	detail string
 	// isOutage is set if the process does no work, and isPast if it has recovered.
 	isOutage, isPast bool
+	// hasEmptyMajority is set if the process is a replica with an empty disk, like most of its ledger's.
+	hasEmptyMajority bool
 }
 
 // describe returns the problem of the processes called names.
@@ -75,7 +77,10 @@ func (s processSymptom) describe(names []string) *Problem {
 	case CauseSaturated:
 		problem.setRemedy("give its host more or faster cores, stop other work there, or lower the load")
 	case CauseDiskEmpty, CauseDiskOld, CauseDiskCorrupt, CauseRecovering:
-		if !s.isPast {
+		if s.hasEmptyMajority {
+			problem.setRemedy("most disks of its ledger are empty, so it cannot recover; put them back if they exist, and run %s. "+
+				"Otherwise follow the ledger's remedy once its replicas run", "up "+arguments)
+		} else if !s.isPast {
 			problem.setRemedy("run %s, which returns once it has recovered from the other replicas", "up "+arguments)
 		}
 	}
@@ -106,6 +111,7 @@ func (d *diagnosis) diagnoseProcesses() (findings []Finding) {
 			if slices.Contains(downHosts, process.Host) || d.isRecoveryWaitingForHost(process.Name, symptom) {
 				continue
 			}
+			symptom.hasEmptyMajority = symptom.isEmptyDisk() && d.hasMostlyEmptyDisks(d.ledgersByReplica[process.Name], canProbe)
 			key := groupKey{processSymptom: symptom, ledger: d.ledgersByReplica[process.Name], role: process.Role}
 			if groups[key] == nil {
 				order = append(order, key)
@@ -138,6 +144,19 @@ func (d *diagnosis) diagnoseProcesses() (findings []Finding) {
 		findings = append(findings, finding)
 	}
 	return findings
+}
+
+func (s processSymptom) isEmptyDisk() bool { return s.cause == CauseDiskEmpty && !s.isPast }
+
+// hasMostlyEmptyDisks is hasEmptyMajority that also counts stopped replicas.
+func (d *diagnosis) hasMostlyEmptyDisks(record *registry.Ledger, canProbe bool) bool {
+	members, emptyCount := d.listMembers(record), 0
+	for _, name := range members {
+		if slices.ContainsFunc(d.listSymptoms(name, canProbe), processSymptom.isEmptyDisk) {
+			emptyCount++
+		}
+	}
+	return emptyCount > len(members)/2
 }
 
 // addHostsToRemedy names the hosts of the processes called names in problem, which describes their symptom. A host

@@ -83,6 +83,10 @@ func (d *Decision) BuildProof(
 		return nil, d.Status.RestoreErr
 	}
 	if d.Status.Outcome.Verdict == 0 || d.Status.IsSkipped {
+		if d.Registry.GetPhase(d.ID.Destination) == registry.PhaseRetired {
+			return nil, ir.Errorf(ir.CodeUnknownMessage, "%s has no outcome on %s, and gets none after the retirement; "+
+				"`hopgate status` shows what its source knows", d.Registry.FormatMessageID(d.ID), d.Registry.GetLedgerName(d.ID.Destination))
+		}
 		return nil, ir.Errorf(ir.CodeUnknownMessage, "%s has no outcome on %s yet; `hopgate status --wait` waits for it",
 			d.Registry.FormatMessageID(d.ID), d.Registry.GetLedgerName(d.ID.Destination))
 	}

@@ -37,9 +37,12 @@ func (o *Operator) buildExtension(
 			return nil, err
 		}
 	}
-	if len(options.Unavailable) > 0 {
-		o.Logf("No process answers on %s, so new processes go to the other hosts.",
-			strings.Join(slices.Sorted(maps.Keys(options.Unavailable)), ", "))
+	silent := slices.DeleteFunc(slices.Sorted(maps.Keys(options.Unavailable)), func(name string) bool {
+		isListed := slices.ContainsFunc(options.Hosts, func(host topology.Host) bool { return host.Name == name })
+		return !isListed && !hasProcesses(o.current, name) // It was replaced.
+	})
+	if len(silent) > 0 {
+		o.Logf("No process answers on %s, so new processes go to the other hosts.", strings.Join(silent, ", "))
 	}
 	extension, err = topology.Extend(o.current, ledgers, links, options)
 	if errors.Is(err, topology.ErrTooFewHosts) {

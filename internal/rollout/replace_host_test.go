@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/fallowmere/hopgate/internal/longtest"
@@ -149,4 +150,18 @@ func TestHostOfTheReferenceNetworkMovesInTwoRevisions(t *testing.T) {
 	if batch := selectBatch(built.Registry, moved); len(moved) < 60 || len(batch) != len(moved) {
 		t.Errorf("the first revision moves %d of %d processes, expected all of at least 60", len(batch), len(moved))
 	}
+}
+
+func TestAddedLedgerDoesNotReportAReplacedHostAsSilent(t *testing.T) {
+	n := newFakeNetwork(t, 4)
+	requireNoError(t, n.moveHost(testReplacement))
+	_, err := n.runChange(func(o *Operator) error {
+		o.Logf = func(format string, arguments ...any) {
+			if line := fmt.Sprintf(format, arguments...); strings.Contains(line, testReplacement.Old) {
+				t.Errorf("the log has %q, expected no mention of the replaced host", line)
+			}
+		}
+		return o.Extend(t.Context(), []topology.Ledger{{Name: "c", Replicas: 4}}, nil, Activation{})
+	})
+	requireNoError(t, err)
 }

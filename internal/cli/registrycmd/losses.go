@@ -46,7 +46,8 @@ func appendUnopenedStreams(
 }
 
 // waitForRestore returns the overview of the ledger called name, once it has every restore that connection knows of.
-// An earlier one would omit that restore's losses, or ask for another restore.
+// An earlier one would omit that restore's losses, or ask for another restore. It waits for the pending sources too,
+// but after timeout returns an overview that has some.
 func waitForRestore(ctx context.Context, connection *client.Client, name string, timeout time.Duration) (*client.Overview, error) {
 	for deadline := time.Now().Add(timeout); ; timeutil.Sleep(ctx, overviewPollInterval) {
 		overview, err := connection.GetOverview(ctx, name)
@@ -54,10 +55,12 @@ func waitForRestore(ctx context.Context, connection *client.Client, name string,
 			return nil, err
 		}
 		expected := connection.Registry().GetLedgerByName(overview.Ledger).Incarnation
-		if ir.Incarnation(overview.Restore.GetIncarnation()) >= expected {
+		isLate := time.Now().After(deadline)
+		if ir.Incarnation(overview.Restore.GetIncarnation()) >= expected &&
+			(isLate || overview.Rollback != nil || len(overview.Restore.GetPendingSources()) == 0) {
 			return overview, nil
 		}
-		if time.Now().After(deadline) {
+		if isLate {
 			return nil, ir.Errorf(ir.CodeUnavailable, "%s has not started incarnation %d yet; check `hopgate health`, "+
 				"and repeat the command", overview.Ledger, expected)
 		}
@@ -70,7 +73,7 @@ func newLedgerLossesCommand(c *command.Context) *cobra.Command {
 		Short: "List the sequences that a restored ledger's lost blocks may have saved or executed",
 		Args:  cobra.ExactArgs(1),
 	}
-	timeout := losses.Flags().Duration("timeout", defaultTimeout, "time to wait until the ledger has installed its restore")
+	timeout := losses.Flags().Duration("timeout", defaultTimeout, "time to wait until the ledger has installed its restore and knows the streams of every source")
 	losses.RunE = func(running *cobra.Command, arguments []string) error {
 		if err := checkTimeout(*timeout); err != nil {
 			return err
@@ -86,9 +89,6 @@ func newLedgerLossesCommand(c *command.Context) *cobra.Command {
 		}
 		if stop := overview.Rollback; stop != nil {
 			return ir.Errorf(ir.CodeRolledBack, "%s", stop.Detail)
-		}
-		if pending := overview.Restore.GetPendingSources(); len(pending) > 0 {
-			c.Logf("The streams from %s are not known yet.", strings.Join(pending, ", "))
 		}
 		var rows []lossRow
 		for _, lost := range overview.Restore.GetUnknownRanges() {
@@ -129,8 +129,13 @@ func newLedgerLossesCommand(c *command.Context) *cobra.Command {
 		for _, sentence := range dropped {
 			c.Logf("%s", sentence)
 		}
-		return command.PrintList(c, rows, []string{"STREAM", "FIRST", "LAST", "LOST BLOCKS MAY HAVE"},
+		err = command.PrintList(c, rows, []string{"STREAM", "FIRST", "LAST", "LOST BLOCKS MAY HAVE"},
 			func(row lossRow) []any { return []any{row.Stream, row.First, row.Last, row.Unknown} })
+		if pending := overview.Restore.GetPendingSources(); err == nil && len(pending) > 0 {
+			return ir.Errorf(ir.CodeUnavailable, "the list is incomplete, because the streams from %s are not known yet; "+
+				"check `hopgate health`, and repeat the command", strings.Join(pending, ", "))
+		}
+		return err
 	}
 	return losses
 }
