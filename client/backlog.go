@@ -1,10 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"math"
 	"time"
 
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 // A producer with RefuseWhenOverloaded bounds the messages that no leader has admitted by the rate of their admission. A
@@ -91,9 +93,18 @@ func (p *Producer) isBacklogFull(destination ir.LedgerID, now time.Time) bool {
 		return false
 	}
 	queue := p.queue.openQueue(destination)
-	waiting := p.getBacklog(queue)
-	if waiting.count > 0 && now.Sub(waiting.acceptedAt) > minBacklogAge {
+	waiting, batchWait := p.getBacklog(queue), p.getLongBatchInterval()
+	if waiting.count > 0 && now.Sub(waiting.acceptedAt) > minBacklogAge+batchWait {
 		queue.meter.boundedUntil = now.Add(backlogBoundTimeout)
 	}
-	return now.Before(queue.meter.boundedUntil) && float64(waiting.count) > queue.meter.rate*maxBacklogDuration.Seconds()
+	return now.Before(queue.meter.boundedUntil) && float64(waiting.count) > queue.meter.rate*(maxBacklogDuration+batchWait).Seconds()
+}
+
+// getLongBatchInterval returns how long a message waits for its transaction on an idle ledger, or 0 if the bounds of the backlog
+// include that wait, as they do any tick of the default block interval.
+func (p *Producer) getLongBatchInterval() time.Duration {
+	if interval := cmp.Or(p.options.BatchInterval, p.window.paces.tickInterval); interval > maxTickFactor*registry.DefaultBlockInterval.Std() {
+		return interval
+	}
+	return 0
 }

@@ -287,3 +287,16 @@ func TestLargeKeyedSendsThatWaitForALinkDelayNoOtherDestination(t *testing.T) {
 		mustSucceed(t, sends.Wait())
 	})
 }
+
+func TestWaitForTheBatchIntervalIsNoOverload(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		_, sdk := startLedgerThatRefusesB(t, time.Second)
+		producer := newProducer(t, sdk, client.ProducerOptions{RefuseWhenOverloaded: true, BatchInterval: 2 * time.Second})
+		mustSucceed(t, producer.Send(t.Context(), newMessageTo("B", 0), func(ir.MessageID, error) {}))
+		mustSucceed(t, producer.Flush(t.Context()))
+		for index := range 1000 {
+			mustSucceed(t, producer.Send(t.Context(), newMessageTo("C", index), func(ir.MessageID, error) {}))
+			time.Sleep(10 * time.Millisecond)
+		}
+	})
+}
