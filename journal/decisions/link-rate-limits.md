@@ -44,10 +44,22 @@ In virtual time, the light source's longest latency in seconds, of which 0.7 is 
 | 6 × 20 for a minute, 200/s | | | 17 | 10.1 |
 | 3 × 20 for a minute, 200/s, sources with 3 s of finality | | | 12.5 | 9.5 |
 
+The scenarios, with 6 ledgers and 30 s on four shared cores. Each number is one seed's worse p99 of the light client, in ms; the target is 1,000.
+
+| Scenario | 4201d2d8 | Now | Its refusals now |
+|---|---|---|---|
+| `neighbour-rate-limit -peak 2000` | 760; 584; 150 | 758; 602; 150 | 0 |
+| `neighbour-link -peak 6000` | **3,448** | **3,131; 2,842; 7,097** | 0; 0; **20** |
+| `neighbour-hub -peak 8000 -cores 1`, near the hub's capacity | 893 | 580; 515; **1,364** | 0 |
+| `neighbour-hub -peak 12000 -cores 1` | | **3,050; 2,751** | 0 |
+
+The last three have no rate limit, so this design does not affect them. Most of their tail is in `relay`, and the cause of the 20 refusals was not traced.
+Without a rate limit, `BenchmarkSource` took 5.2, 5.5 and 6.0 µs per message before, and 5.9, 5.8 and 4.6 µs after.
+
 ## What failed first
 
 - **New messages starved their own client's burst,** and an accepted one expired in `TestNewSendsLeaveAFullOutboxToResends`. They now join it, and their tokens send its oldest messages.
-- **The pace is slower than the repayment of the debt,** so without item 3 the backlog grew: three sources saved 24,000 messages in 40 s, and the link carried two thirds of its limit.
+- **The pace is slower than the repayment of the debt,** so without item 3 the backlog grew. In a run that also lacked the rule above, three sources saved 24,000 messages in 40 s, and the link carried two thirds of its limit.
 - **An idle source with 12 s of finality sent the rest of a burst 12 s late.** Its leader now continues with blocks from the admission on (`Timing.LeavesWork`).
 - **The limiter's floor of 1,024/s** restored five times the link's capacity whenever the queue was empty. A queue of that size without a `rate_limit` still has that floor.
 

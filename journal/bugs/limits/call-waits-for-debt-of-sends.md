@@ -12,3 +12,6 @@ Checking the debt in the handler's `Send` was not built: debts are not replicate
 **Test.** `TestCallDoesNotWaitForTheDebtOfSends`.
 
 **Cost.** A client in debt can still make calls of each application at a quarter of its rate. Its sends wait that much longer.
+
+**Two leads, by reading only.** A call is not checked if the previous one sent nothing. It is charged when it is applied and its burst is withheld, so only the calls of one finality delay pass unchecked.
+The correction of an overestimated call can cancel the debt of later sends. That is at most what was repaid for the call during its finality delay, which is capacity that the client did not use.
