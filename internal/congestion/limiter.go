@@ -54,8 +54,13 @@ type limiter struct {
 	addedAt ir.Time
 	// receiver is the ledger at the end of a KindLink, once the source has sent over it.
 	receiver ir.LedgerID
-	// linkCapacity is the last Load.Capacity.
-	linkCapacity float64
+	// linkCapacity is the cost per second that rateLimit allows, at the mean cost of recentMessages.
+	linkCapacity   float64
+	rateLimit      uint32
+	recentMessages struct {
+		count, cost float64
+		addedAt     ir.Time
+	}
 	// baseline is the part of the delay that the load has not caused: the backlog of a stop, or what a limit failed to remove.
 	baseline float64
 	plateau  plateau
@@ -243,9 +248,25 @@ func (l *limiter) advance(hasHint bool, now ir.Time) (isNeeded bool) {
 	return l.estimator.advance(now) || l.rate > 0 || now.Sub(l.hintedAt) < releaseTimeout
 }
 
+// updateLinkCapacity follows the link's rate limit and the sizes of the messages. A higher rate limit ends the limit.
+func (l *limiter) updateLinkCapacity(load Load, now ir.Time) {
+	if l.rateLimit > 0 && (load.RateLimit == 0 || load.RateLimit > l.rateLimit) {
+		l.rate, l.debts = 0, debts{}
+	}
+	if l.rateLimit = load.RateLimit; l.rateLimit == 0 {
+		l.linkCapacity = 0
+	} else if recent := &l.recentMessages; load.Cost > 0 {
+		decay := math.Exp(-toSeconds(max(now.Sub(recent.addedAt), 0)) / toSeconds(rateWindow))
+		recent.count = recent.count*decay + load.Cost*float64(l.rateLimit)/load.Capacity
+		recent.cost, recent.addedAt = recent.cost*decay+load.Cost, now
+		l.linkCapacity = float64(l.rateLimit) * recent.cost / recent.count
+	}
+}
+
 func (l *limiter) addLoad(client string, load Load, now ir.Time) {
 	if !l.isFixed {
-		l.receiver, l.linkCapacity = load.Receiver, load.Capacity
+		l.receiver = load.Receiver
+		l.updateLinkCapacity(load, now)
 		l.estimator.addLoad(load, now)
 	}
 	if l.rate > 0 {

@@ -30,7 +30,7 @@ type Load struct {
 	Reach ir.Duration
 	// Receiver is the ledger at the end of the link, with KindLink.
 	Receiver ir.LedgerID
-	// RateLimit is set with KindRateLimit.
+	// RateLimit is the link's, with KindRateLimit and KindLink.
 	RateLimit uint32
 	// Capacity is set with KindLink if the link has a rate limit, which allows this cost per second of such messages.
 	Capacity float64

@@ -258,7 +258,9 @@ func (c *Controller) listLoads(paths pathLoads) (loads []congestion.Load) {
 			if reach <= congestion.MaxReach {
 				queue := congestion.Queue{Kind: congestion.KindLink, Ledger: profile.From.ID, Link: link}
 				capacity := float64(profile.Link.RateLimit) * max(math.Abs(load.cost)/max(math.Abs(load.count), 1), 1)
-				addLoad(congestion.Load{Queue: queue, Cost: load.cost, Reach: reach, Receiver: profile.To.ID, Capacity: capacity})
+				addLoad(congestion.Load{
+					Queue: queue, Cost: load.cost, Reach: reach, Receiver: profile.To.ID, RateLimit: profile.Link.RateLimit, Capacity: capacity,
+				})
 			}
 			addLedger(profile.To)
 		}
