@@ -33,3 +33,4 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [A limit jumped to 1,024 messages/s whenever its queue was empty](limit-jumps-to-its-floor.md) | `TestLimitOfASlowLinkStaysNearItsCapacityOnceTheQueueIsEmpty` |
 | [A limit outlasted the slow period that had started it](limit-outlasts-a-slow-period.md) | `TestBacklogOfASlowPeriodDrainsAtTheCapacity` |
 | [A source's new leader filled an overloaded queue again](new-leader-fills-the-queue-again.md) | `TestNewLeaderContinuesTheLimitOfAnOverloadedLink` |
+| [A congestion limit misread its link's rate limit](limit-misreads-a-rate-limit.md) | `TestLimitEndsWhenTheRateLimitOfItsLinkRises` |

@@ -36,3 +36,8 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [A retirement locked the collateral of open loans, and a retired ledger still took calls](retirement-strands-application-state.md) | `TestLedgerWithAnOpenLoanIsNotRetired` |
 | [An application's upgrade stopped the running replicas of a retired ledger](upgrade-stops-retired-replicas.md) | `TestBinariesOfARetiredLedgerAreCheckedWhileItRuns` |
 | [Replacing the hosts one by one discarded every disk of a retired ledger](host-replace-discards-retired-ledger.md) | `TestRunningRetiredLedgerKeepsItsDataWhileEveryHostIsReplaced` |
+| [`archive --follow` never resumed a retired ledger](archive-follow-abandons-retired-ledger.md) | `TestFollowingArchiveResumesARetiredLedgerThatReturns` |
+| [`ledger losses` exited 0 with an incomplete list](losses-incomplete-with-pending-sources.md) | `TestLossesFailWhileASourceIsPending` |
+| [Four commands named a wrong cause or remedy](misleading-advice-of-four-commands.md) | `TestProofOfAResolvedMessageAdvisesNoWait` |
+| [The clients' certificates expired after the renewals that `health` advised](renewal-remedy-omits-clients.md) | `TestHealthReportsExpiringCertificatesOfClientsAndRetiredReplicas` |
+| [`resolve` contradicted a retired destination that ran without a quorum](resolve-ignores-retired-ledger-without-quorum.md) | `TestResolutionIsRefusedWhileARetiredDestinationRunsWithoutAQuorum` |

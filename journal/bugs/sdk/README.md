@@ -91,3 +91,4 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [A refused transaction that a failed leader may have saved delays a producer's other destinations](undivided-transaction-delays-other-destinations.md) | `TestKnownIssueRefusalAfterALeadersFailureDelaysAProducersOtherDestinations` |
 | [A delayed join freed partitions that its worker was processing](delayed-join-frees-partitions.md) | `TestDelayedJoinFreesNoPartitionOfItsRepeat` |
 | [A write that waited for one link held unrelated writes of its Go client](waiting-write-holds-unrelated-writes.md) | `TestInboxCallDoesNotWaitBehindARateLimitedCall` |
+| [A refusing producer took its own batch interval for an overload](batch-interval-counts-as-overload.md) | `TestWaitForTheBatchIntervalIsNoOverload` |
