@@ -192,7 +192,7 @@ func (c converter) convertOverview(ledger ir.LedgerID, overview inspect.Overview
 		Outbound: convertAll(overview.Outbound, func(link inspect.OutboundLink) *hopgatev1.OutboundLink {
 			return &hopgatev1.OutboundLink{
 				Link: c.convertLink(link.Link), First: link.First, Next: link.Next, Bytes: link.Bytes, Packets: link.Packets,
-				OldestTime: convertTime(link.OldestTime), Stalled: link.Stalled,
+				OldestTime: convertTime(link.OldestTime), Stalled: link.Stalled, NewestTime: convertTime(link.NewestTime),
 			}
 		}),
 		Inbound: convertAll(overview.Inbound, func(link inspect.InboundLink) *hopgatev1.InboundLink {

@@ -53,7 +53,7 @@ type Auditor struct {
 	// latestTime is that of the latest block of any ledger.
 	latestTime     ir.Time
 	heldViolations []heldViolation
-	// failureMismatches describes, per message, two different verdicts of which neither is an execution.
+	// failureMismatches describes, per message, a verdict of cancelled beside another failure.
 	failureMismatches map[ir.MessageID]string
 	// undecided and unsettled count messages that a client reported saved.
 	undecided, unsettled uint64
@@ -336,14 +336,14 @@ func (a *Auditor) recordSettled(m message, time ir.Time, verdict ir.Verdict) {
 	if m.has(flagHasDetail) {
 		a.getDetail(m).settledAt = time
 	}
-	a.compareVerdict(m, verdict, "the source")
+	a.compareVerdict(m, verdict, partySource)
 	if m.has(flagReported) {
 		a.unsettled--
 	}
 	m.flags |= flagSettled
 }
 
-const partyDestination = "the destination"
+const partyDestination, partySource = "the destination", "the source"
 
 // compareVerdict requires the destination, the source and the client to agree on the verdict.
 func (a *Auditor) compareVerdict(m message, verdict ir.Verdict, party string) {
@@ -358,10 +358,14 @@ func (a *Auditor) compareVerdict(m message, verdict ir.Verdict, party string) {
 		m.verdict = verdict
 	} else if m.verdict != verdict {
 		description := fmt.Sprintf("%s has the verdict %s, and an earlier record has %s", party, verdict, m.verdict)
-		if verdict.IsExecuted() || m.verdict.IsExecuted() {
-			a.addViolation(RuleVerdictMismatch, m.id, "%s", description)
-		} else { // A resolution says only that the message did not execute, and its event may be recorded later.
+		// `resolve --as failed` gives cancelled for any failure of the destination. Its event may be recorded later.
+		switch {
+		case verdict == ir.VerdictCancelled && party != partyDestination && !m.verdict.IsExecuted():
 			a.failureMismatches[m.id] = description
+		case m.verdict == ir.VerdictCancelled && !m.has(flagDecided) && party != partySource && !verdict.IsExecuted():
+			a.failureMismatches[m.id], m.verdict = description, verdict
+		default:
+			a.addViolation(RuleVerdictMismatch, m.id, "%s", description)
 		}
 	}
 }

@@ -150,6 +150,7 @@ func TestResolutionAsFailedAgreesOnlyWithAFailure(t *testing.T) {
 		{ir.VerdictExpired, ir.VerdictExpired, true, false},
 		{ir.VerdictExpired, ir.VerdictCancelled, true, false},
 		{ir.VerdictExpired, ir.VerdictCancelled, false, true},
+		{ir.VerdictExpired, ir.VerdictChannelClosed, true, true},
 		{ir.VerdictExpired, ir.VerdictExecuted, true, true},
 		{ir.VerdictExecuted, ir.VerdictCancelled, true, true},
 	} {

@@ -84,3 +84,22 @@ func TestDropOnAPartlyPinnedChannelCostsOneResendPerMessage(t *testing.T) {
 		})
 	}
 }
+
+func TestResendsLeaveASlowPathOnceThePinnedMessagesHaveArrived(t *testing.T) {
+	const finalityDelay, lastPinIndex, messageCount = 45 * ir.Second, 6, 48
+	f := newSlowBypassFixture(t, finalityDelay)
+	for index := range messageCount {
+		send := newOrderedSend("c")
+		if send.Timeout = 10 * ir.Minute; index%lastPinIndex == 0 && index <= lastPinIndex {
+			send.Via = []ir.LedgerID{alpha, bypass, beta}
+		}
+		f.alpha.Post(send)
+		f.Run(ir.Second)
+	}
+	waitForCount := func(count uint64) ir.Time {
+		f.RunUntil(5*ir.Minute, fmt.Sprint(count, " executions"), func() bool { return f.beta.GetOverview(f.Now).Totals.Executed >= count })
+		return f.Now
+	}
+	pinExecutedAt := waitForCount(lastPinIndex + 1)
+	expectAtMost(t, "the time from the last pinned message to the last one", uint64(waitForCount(messageCount).Sub(pinExecutedAt)), 10_000)
+}

@@ -180,6 +180,14 @@ func TestDiagnose(t *testing.T) {
 		}, []string{"degraded ledger B: congested", "degraded link A->B (light_client): congested"}},
 		{"an extended window explains a link that delivers", func(o observation) { o.delayBusyLink(5) },
 			[]string{"degraded link A->B (light_client): window_extended"}},
+		{"an extended window explains the end of a burst", func(o observation) {
+			o.delayBusyLink(40)
+			o.Ledgers["A"].Overview.Outbound[0].NewestTime = timestamppb.New(o.Time.Add(-90 * time.Second))
+		}, []string{"degraded link A->B (light_client): window_extended"}},
+		{"late batches that were just accepted are no fault", func(o observation) {
+			o.delayBusyLink(100)
+			o.Ledgers["A"].Overview.Outbound[0].NewestTime = timestamppb.New(o.Time.Add(-95 * time.Second))
+		}, nil},
 		{"an open window does not explain a cursor that stays away", func(o observation) { o.delayBusyLink(40) },
 			[]string{"stuck link A->B (light_client): relay_late"}},
 		{"a false claim is reported", func(o observation) { o.challengeClaim(time.Second) }, []string{"degraded evidence B: false_claim"}},

@@ -45,6 +45,10 @@ func (d *diagnosis) diagnoseLink(profile *registry.Profile) Finding {
 		Kind: KindLink, Name: d.Registry.FormatLink(profile.ID), Condition: Degraded, Ledgers: ends, Link: profile.ID,
 		AvoidedBy: d.avoidances[profile.ID].sources,
 	}
+	isAccepted := inbound.GetCursor()+1 >= outbound.GetNext()
+	isReleasing := outbound.GetStalled() && inbound != nil &&
+		d.estimateReleaseLag(outbound, inbound) < maxReleaseLag+profile.To.FinalityDelay.Std()+profile.From.FinalityDelay.Std()
+	isStalled := outbound.GetStalled() && (!isAccepted || !isReleasing) // Late batches may only wait for the next cursor.
 	var problem *Problem
 	switch {
 	case inbound.GetBlocked() != "":
@@ -59,18 +63,17 @@ func (d *diagnosis) diagnoseLink(profile *registry.Profile) Finding {
 		problem = cmp.Or(
 			d.ledgerFaults[ends[1]],
 			d.ledgerFaults[ends[0]],
-			d.findAgentFault(profile, outbound.GetStalled()),
+			d.findAgentFault(profile, isStalled),
 			d.findRelayerFailure(profile),
 			d.findWatcherFailure(profile),
 		)
 	}
-	if outbound.GetStalled() {
-		maxLag := maxReleaseLag + profile.To.FinalityDelay.Std() + profile.From.FinalityDelay.Std()
-		if inbound.GetWindowEnd() != nil && d.estimateReleaseLag(outbound, inbound) < maxLag {
+	if isStalled {
+		if inbound.GetWindowEnd() != nil && isReleasing {
 			problem = cmp.Or(problem, d.findExtendedWindow(profile, inbound.WindowEnd.AsTime()))
 		}
 		problem = cmp.Or(problem, d.diagnoseSlowDisks(profile.To), d.diagnoseSlowDisks(profile.From),
-			describeLateRelay(profile, inbound.GetCursor()+1 >= outbound.Next))
+			describeLateRelay(profile, isAccepted))
 	}
 	if problem == nil {
 		finding.Condition = OK
@@ -85,7 +88,7 @@ func (d *diagnosis) diagnoseLink(profile *registry.Profile) Finding {
 	}
 	d.linkFaults[profile.ID], finding.Problem = problem, *problem
 	finding.Messages = &MessageQuery{MessageFilter: client.MessageFilter{Via: ends}}
-	if outbound.GetStalled() && problem.Cause != CauseWindowExtended {
+	if isStalled && problem.Cause != CauseWindowExtended {
 		finding.Condition, finding.Since = Stuck, outbound.OldestTime.AsTime()
 		finding.Problem = *problem.addPrefix("%s (%d bytes) waiting: ",
 			formatCount(outbound.Next-outbound.First, "batch", "batches"), outbound.Bytes)
@@ -99,8 +102,12 @@ func (d *diagnosis) estimateReleaseLag(outbound *hopgatev1.OutboundLink, inbound
 	if inbound.Cursor < outbound.First {
 		return 0
 	}
+	newestTime := d.Time
+	if outbound.NewestTime != nil {
+		newestTime = outbound.NewestTime.AsTime()
+	}
 	acceptedShare := float64(inbound.Cursor+1-outbound.First) / float64(max(outbound.Next-outbound.First, 1))
-	return max(time.Duration(acceptedShare*float64(d.Time.Sub(outbound.OldestTime.AsTime()))), d.Time.Sub(inbound.AcceptedAt.AsTime()))
+	return max(time.Duration(acceptedShare*float64(newestTime.Sub(outbound.OldestTime.AsTime()))), d.Time.Sub(inbound.AcceptedAt.AsTime()))
 }
 
 func describeFreeze(profile *registry.Profile, reason string) *Problem {

@@ -347,6 +347,8 @@ type OutboundLink struct {
 	OldestTime ir.Time
 	// Stalled is set if that batch is older than the link's delays explain.
 	Stalled bool
+	// NewestTime is that of the newest batch. It is set only with Stalled.
+	NewestTime ir.Time
 }
 
 // InboundLink is the receiver's side of a link.

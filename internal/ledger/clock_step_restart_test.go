@@ -102,3 +102,30 @@ func TestCrashBeforeTheEntryOfAStepShortensNoWindow(t *testing.T) {
 		g.checkWindowsWithoutSteps(maxWindowShortening)
 	})
 }
+
+// The saved time of the replica that has missed the backward step is the latest, and has no recent step.
+func TestOutdatedSavedTimeHidesNoForwardStep(t *testing.T) {
+	runSeeds(t, 6, func(t *testing.T, seed uint64) {
+		g := newTestGroup(t, seed, 4+int(seed%2), useLongFinality)
+		outdated := g.getOthers(g.waitForLeader())[0]
+		g.world.RunFor(time.Second)
+		bounds, _ := outdated.GetTimeBounds()
+		stoppedAt, running := g.world.Elapsed(), g.getOthers(outdated)
+		g.world.PowerOff(outdated.name)
+		stepClocks := func(offset time.Duration) {
+			g.setClocks(offset, g.replicas...)
+			g.world.RunFor(500 * time.Millisecond)
+			g.acceptClockOffset()
+		}
+		stepClocks(-10 * time.Second)
+		g.world.RunFor(time.Minute)
+		g.submitNext(g.waitForLeader())
+		g.world.RunFor(time.Second)
+		stepClocks(-100 * time.Millisecond)
+		g.world.RunFor(2 * time.Second)
+		g.runOutage(200*time.Millisecond, running, running)
+		outdated.savedTime = new(bounds.Advance(g.world.Elapsed() - stoppedAt))
+		g.start(g.replicas...)
+		g.waitUntil("the block", 2*longFinalityDelay, func() bool { return g.countAdmittedBlocks() == 1 })
+	})
+}

@@ -21,6 +21,9 @@ func (t *Table) ListOutbound(now ir.Time) (described []inspect.OutboundLink) {
 			Packets:    link.Packets,
 			OldestTime: link.OldestTime, Stalled: link.OldestTime != 0 && now.Sub(link.OldestTime) > releaseDelay,
 		})
+		if last := &described[len(described)-1]; last.Stalled {
+			_, last.NewestTime = link.readTimestamp(last.Next - 1)
+		}
 	}
 	return described
 }

@@ -41,27 +41,28 @@ func (s *Scheduler) skipStoredPredecessors(stream *Stream, predecessor uint64) u
 // selectPathBehind returns the path for the resend of message, and the predecessors to repeat over it first. It is that of
 // route, unless the resend would overtake an attempt of predecessor on a usable path which message may take too. That
 // path must be at most a round trip slower, or the channel must wait for it anyway because a predecessor may not take route.
+// That one arrives at pinnedUntil.
 func (s *Scheduler) selectPathBehind(
 	stream *Stream, group *Group, message *backlog.Message, predecessor uint64, route routing.Route,
-) (_ ir.Path, overtaken []*backlog.Message) {
+) (_ ir.Path, overtaken []*backlog.Message, pinnedUntil ir.Time) {
 	if group.IsSettlement || !s.block.HasRulesV5() {
-		return route.Path, nil
+		return route.Path, nil, 0
 	}
 	f := s.findInFlights(stream, predecessor)
 	if f == nil || !s.mayOvertake(stream, f, predecessor, route) {
-		return route.Path, nil
+		return route.Path, nil, 0
 	}
 	earlier := routing.Route{Path: f.Attempt.Path, Floor: routing.GetFloor(s.block.Registry, f.Attempt.Path)}
 	canFollow := s.getCondition(stream, earlier.Path).isUsable() && s.canArriveInTime(stream, message, earlier) &&
 		routing.IsAllowed(s.block.Registry, group.NewRouteRequest(s.block, stream.id), earlier.Path)
 	if canFollow && earlier.Floor <= route.Floor+s.GetRoundTrip(route.Path) {
-		return earlier.Path, nil
+		return earlier.Path, nil, 0
 	}
-	overtaken, isExcluded := s.listOvertakenPredecessors(stream, predecessor, route)
-	if canFollow && isExcluded && s.block.Time.Sub(stream.getSentTime(f, predecessor)) <= s.GetRoundTrip(route.Path) {
-		return earlier.Path, nil
+	overtaken, pinnedUntil = s.listOvertakenPredecessors(stream, predecessor, route)
+	if canFollow && pinnedUntil != 0 && s.block.Time.Sub(stream.getSentTime(f, predecessor)) <= s.GetRoundTrip(route.Path) {
+		return earlier.Path, nil, pinnedUntil
 	}
-	return route.Path, overtaken
+	return route.Path, overtaken, 0
 }
 
 // mayOvertake reports whether an attempt over route in this block may arrive before that of sequence, which is in f.
@@ -74,26 +75,30 @@ func (s *Scheduler) mayOvertake(stream *Stream, f *flight, sequence uint64, rout
 }
 
 // listOvertakenPredecessors returns the messages up to predecessor on its channel that a resend over route may overtake,
-// last first. It returns none if they exceed maxPredecessorDepth, or if one of them may not take route, which sets isExcluded.
+// last first. It returns none if they exceed maxPredecessorDepth, or if one of them may not take route. That one arrives
+// at pinnedUntil, which is otherwise 0.
 func (s *Scheduler) listOvertakenPredecessors(
 	stream *Stream, predecessor uint64, route routing.Route,
-) (overtaken []*backlog.Message, isExcluded bool) {
+) (overtaken []*backlog.Message, pinnedUntil ir.Time) {
 	for range maxPredecessorDepth {
 		f := s.findInFlights(stream, predecessor)
 		isStored := f != nil && f.State == stateStored && overtaken != nil // The caller has skipped the nearest ones.
 		if f == nil || !isStored && !s.mayOvertake(stream, f, predecessor, route) {
-			return overtaken, false
+			return overtaken, 0
 		}
 		group, message := stream.FindGroup(predecessor), stream.messages.LoadMessage(predecessor)
 		if !isStored {
-			if group.NeedsResolution || !routing.IsAllowed(s.block.Registry, group.NewRouteRequest(s.block, stream.id), route.Path) {
-				return nil, !group.NeedsResolution
+			if group.NeedsResolution {
+				return nil, 0
+			}
+			if !routing.IsAllowed(s.block.Registry, group.NewRouteRequest(s.block, stream.id), route.Path) {
+				return nil, stream.getSentTime(f, predecessor).Add(routing.GetFloor(s.block.Registry, f.Attempt.Path))
 			}
 			overtaken = append(overtaken, message)
 		}
 		predecessor = message.DecodeHeader().Extension.Predecessor
 	}
-	return nil, false
+	return nil, 0
 }
 
 // repeatPredecessors resends overtaken, a result of listOvertakenPredecessors, over path in the order of their channel. It

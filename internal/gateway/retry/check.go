@@ -44,7 +44,9 @@ func (s *Scheduler) checkGroup(stream *Stream, group *Group) {
 	s.UpdateRoute(stream, group)
 	for _, f := range group.listFlights() {
 		if f.State.isInTransit() && !f.Sequences.IsEmpty() {
-			s.applyPathCondition(stream, group, f)
+			if s.applyPathCondition(stream, group, f); f.PinnedUntil > s.block.Time {
+				wake = min(wake, f.PinnedUntil)
+			}
 		}
 	}
 	if group.Search.IsDeferred {
@@ -128,7 +130,7 @@ func (s *Scheduler) getNextCheck(f *flight) ir.Time {
 // applyPathCondition moves the messages of f, which is in transit, that need not wait for their own timeout.
 func (s *Scheduler) applyPathCondition(stream *Stream, group *Group, f *flight) {
 	path, route := f.Attempt.Path, group.Route
-	if path != route.Path && !f.FollowsPredecessor && group.NoPath == nil && s.getCondition(stream, route.Path) == conditionWorking {
+	if path != route.Path && f.PinnedUntil <= s.block.Time && group.NoPath == nil && s.getCondition(stream, route.Path) == conditionWorking {
 		// An attempt that arrives after the outcome of a new one would delay its successors on an ordered channel.
 		lead := routing.GetFloor(s.block.Registry, path) - route.Floor - s.GetRoundTrip(route.Path)
 		s.moveByTime(stream, group, f, s.block.Time.Add(1-lead), ir.Never, stateQueued)

@@ -59,8 +59,8 @@ type flight struct {
 	// messages have probably arrived, and a whole window of acknowledgements is held. No successor waits for their resends,
 	// which go last until detourLead before their deadline requires them.
 	HasPassedStop bool `json:",omitempty"`
-	// FollowsPredecessor is set if a resend has left its route so as not to overtake a predecessor. A faster path gains nothing.
-	FollowsPredecessor bool `json:",omitempty"`
+	// PinnedUntil is when a predecessor arrives that is pinned to the flight's path. Until then a faster path gains nothing.
+	PinnedUntil ir.Time `json:",omitempty"`
 	// Next is the lowest sequence that may still arrive over ResendRoute before its deadline.
 	Next uint64 `json:",omitempty"`
 }

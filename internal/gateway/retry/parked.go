@@ -6,6 +6,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/gateway/backlog"
 	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/streamrules"
+	"github.com/fallowmere/hopgate/internal/routing"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -99,12 +100,16 @@ func (s *Scheduler) ParkSuccessors(stream *Stream, header *ir.Header, last uint6
 	if !s.block.HasRulesV5() || !isDropped(header.ID.Sequence) || isDropped(header.Extension.Predecessor) {
 		return
 	}
+	// A successor on a much slower path can arrive after several more rounds, and a new attempt would delay its own successors.
+	path := s.findInFlights(stream, header.ID.Sequence).Attempt.Path
+	maxFloor := routing.GetFloor(s.block.Registry, path) + 2*s.GetRoundTrip(path)
 	for sequence, count := last, 0; sequence > header.ID.Sequence && count < maxParkedSuccessors && !s.block.Work.IsSpent(); count++ {
 		f := s.findInFlights(stream, sequence)
 		if f == nil {
 			return
 		}
-		if group := stream.FindGroup(sequence); f.State.isInTransit() && !group.NeedsResolution {
+		if group := stream.FindGroup(sequence); f.State.isInTransit() && !group.NeedsResolution &&
+			routing.GetFloor(s.block.Registry, f.Attempt.Path) <= maxFloor {
 			group.moveMessage(f, sequence, stateDropped)
 		}
 		sequence = stream.messages.LoadMessage(sequence).DecodeHeader().Extension.Predecessor

@@ -186,12 +186,14 @@ func (s *Scheduler) resendInOrder(
 			return false
 		}
 	}
-	path, overtaken := s.selectPathBehind(stream, group, message, predecessor, route)
+	path, overtaken, pinnedUntil := s.selectPathBehind(stream, group, message, predecessor, route)
 	isResent := s.repeatPredecessors(stream, overtaken, path) &&
 		(path == route.Path && overtaken == nil || s.hasTokens(group.Owner, f, path)) &&
 		s.resendMessage(stream, group, f, message, path)
-	if isResent && path != route.Path {
-		group.findFlight(message.Sequence).FollowsPredecessor = true
+	if isResent && pinnedUntil != 0 {
+		sent := group.findFlight(message.Sequence)
+		sent.PinnedUntil = max(sent.PinnedUntil, pinnedUntil)
+		group.CheckAt = min(group.CheckAt, s.block.ScheduleAt(max(pinnedUntil, s.block.Time+1)))
 	}
 	return isResent
 }

@@ -32,7 +32,6 @@ func (c *Clock) getRecentSteps() RecentSteps {
 
 // inheritSteps applies the RecentSteps of the members' times to a leader without an inherited time.
 func (c *Clock) inheritSteps(lastBlockTime ir.Time, now time.Duration) {
-	latest, _ := c.findKnownTime(ToValue(lastBlockTime) - now)
 	for _, m := range c.group.Members {
 		member := &c.members[m.Index]
 		if !member.ledger.isKnown {
@@ -40,9 +39,14 @@ func (c *Clock) inheritSteps(lastBlockTime ir.Time, now time.Duration) {
 		}
 		// No read needs more than the log's last block, however far an outdated time is ahead.
 		c.maxOffset = max(c.maxOffset, min(member.ledger.high+member.steps.ReadLead, c.getFinalityOffset(lastBlockTime, now)))
-		if member.ledger == latest {
-			c.offset = min(c.offset, latest.low-member.steps.FinalityLag)
-			c.skipped = skippedTime{from: member.steps.SkippedFrom, size: member.steps.SkippedSize}
+		if !c.isTimeUsable(member.ledger, ToValue(lastBlockTime)-now) {
+			continue
+		}
+		// The latest time may be that of a member that has missed a backward step, or whose release reports no steps.
+		c.offset = min(c.offset, member.ledger.low-member.steps.FinalityLag)
+		if skipped := (skippedTime{from: member.steps.SkippedFrom, size: member.steps.SkippedSize}); skipped.from > c.skipped.from ||
+			skipped.from == c.skipped.from && skipped.size > c.skipped.size {
+			c.skipped = skipped
 		}
 	}
 }
@@ -149,18 +153,22 @@ func (c *Clock) skipUnmeasuredTime(leader *LeaderState, lastBlockTime ir.Time, n
 }
 
 // findKnownTime returns the latest of the ledger times that members know, and the least of their lower bounds.
-// A time before lastBlockOffset, or one that was sampled before the last leader's, is outdated and does not count.
 func (c *Clock) findKnownTime(lastBlockOffset time.Duration) (latest offsetBounds, minLow time.Duration) {
 	minLow = eventloop.Never
 	for _, m := range c.group.Members {
 		bounds := c.members[m.Index].ledger
-		if bounds.isSampledSince(c.followedAt) && bounds.high+MaxClockStep >= lastBlockOffset {
+		if c.isTimeUsable(bounds, lastBlockOffset) {
 			if minLow = min(minLow, bounds.low); !latest.isKnown || bounds.low > latest.low {
 				latest = bounds
 			}
 		}
 	}
 	return latest, minLow
+}
+
+// isTimeUsable is false for a member's time that is before lastBlockOffset, or was sampled before the last leader's.
+func (c *Clock) isTimeUsable(bounds offsetBounds, lastBlockOffset time.Duration) bool {
+	return bounds.isSampledSince(c.followedAt) && bounds.high+MaxClockStep >= lastBlockOffset
 }
 
 func (s *sortedBounds) setAll(low, high time.Duration) {

@@ -26,3 +26,6 @@ If every machine has rebooted, finality starts from the last block's time less t
 **Cost.** After a restart within two finality delays of a step, blocks or reads wait for up to one finality delay. `TIME` is written up to twice more per step.
 
 **Limit.** `TIME` is replaced only for a change of over 20 ms. Its allowance for drift can therefore hide a step of up to that size, if the group restarts before the next block.
+
+**A gap in the fix.** A second model tester showed that only the member with the latest time counted. One that had missed a backward step has the latest time and no recent step, so a block was again final 8 s early.
+Every member whose time is usable now bounds finality. `TestOutdatedSavedTimeHidesNoForwardStep` failed without that in 6 of 6 seeds, and the tester's script passes.

@@ -10,3 +10,6 @@
 The tester suggested comparing the window's end with the oldest batch. That also holds for a cursor that stays away, so I did not use it.
 
 **Test.** Two cases of `TestDiagnose`. The tester's script passes.
+
+**A second tester** showed that the estimate failed at the end of a burst, in 11 of 40 reports: it took the batches to be spread until now. A stalled link's overview now has the time of its newest batch.
+One report in 40 remained, for the last batch between its acceptance and the next cursor. That is no longer a fault. Both are cases of `TestDiagnose`.

@@ -61,3 +61,17 @@ Parking at every drop would load those 256 messages once per notice.
 
 With 100 messages, two timeouts, one pin in 3 or 7, a hub of 3.2 or 6 s, two rates, and a loss or none, all 16 cases executed before and after. Resends fell from 91–284 to 87–166, and the time until all had settled from 24–69 s to 17–44 s.
 `TestDropOnAPartlyPinnedChannelCostsOneResendPerMessage` has two of them, which had 253 and 187 resends. Both schedules of seed 1918 pass.
+
+## A regression: a chain of followers
+
+A model tester (the fixes) pinned two of 48 messages to a link with a window of 45 s. With both fixes the channel ended 34 to 38 s after the last pinned message, against 2 s before them.
+Each round's drop parked the pinned message in transit, so it was resent, and all later messages followed that new attempt.
+
+| Option | Time after the last pin; resends with the hub of 6 s |
+|---|---|
+| Exempt a follower from the faster path only until its pinned predecessor arrives (`PinnedUntil`, in place of `FollowsPredecessor`) | 38.5 s: each new attempt moves that time. It is kept, because it bounds the exemption |
+| Also park only successors that arrive before the next resend | 1.3 s; 231 |
+| Also park none while the dropped message's predecessor is in transit | 38.5 s; 97 |
+| **Also park none on a path that is over two round trips slower** | 1.3 s; 97 |
+
+`TestResendsLeaveASlowPathOnceThePinnedMessagesHaveArrived` shows it. The tester's script and both schedules of seed 1918 pass.

@@ -1112,7 +1112,9 @@ type OutboundLink struct {
 	Packets    uint64                 `protobuf:"varint,5,opt,name=packets,proto3" json:"packets,omitempty"`
 	OldestTime *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=oldest_time,json=oldestTime,proto3" json:"oldest_time,omitempty"`
 	// Set if the oldest batch is older than the link's delays explain.
-	Stalled       bool `protobuf:"varint,7,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	Stalled bool `protobuf:"varint,7,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	// The time of the newest batch of a stalled link. Releases up to 54749450 do not set it.
+	NewestTime    *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=newest_time,json=newestTime,proto3" json:"newest_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1194,6 +1196,13 @@ func (x *OutboundLink) GetStalled() bool {
 		return x.Stalled
 	}
 	return false
+}
+
+func (x *OutboundLink) GetNewestTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.NewestTime
+	}
+	return nil
 }
 
 // AvoidedLink is one reason for which a source avoids one direction of a link.
@@ -2065,7 +2074,7 @@ const file_hopgate_v1_types_proto_rawDesc = "" +
 	"\asettled\x18\x06 \x01(\x04R\asettled\x12+\n" +
 	"\x11repeated_attempts\x18\a \x01(\x04R\x10repeatedAttempts\x12'\n" +
 	"\x0fcallback_errors\x18\b \x01(\x04R\x0ecallbackErrors\x12!\n" +
-	"\fid_conflicts\x18\t \x01(\x04R\vidConflicts\"\xe5\x01\n" +
+	"\fid_conflicts\x18\t \x01(\x04R\vidConflicts\"\xa2\x02\n" +
 	"\fOutboundLink\x12$\n" +
 	"\x04link\x18\x01 \x01(\v2\x10.hopgate.v1.LinkR\x04link\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x12\n" +
@@ -2074,7 +2083,9 @@ const file_hopgate_v1_types_proto_rawDesc = "" +
 	"\apackets\x18\x05 \x01(\x04R\apackets\x12;\n" +
 	"\voldest_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"oldestTime\x12\x18\n" +
-	"\astalled\x18\a \x01(\bR\astalled\"\xb2\x01\n" +
+	"\astalled\x18\a \x01(\bR\astalled\x12;\n" +
+	"\vnewest_time\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"newestTime\"\xb2\x01\n" +
 	"\vAvoidedLink\x12$\n" +
 	"\x04link\x18\x01 \x01(\v2\x10.hopgate.v1.LinkR\x04link\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x1a\n" +
@@ -2205,24 +2216,25 @@ var file_hopgate_v1_types_proto_depIdxs = []int32{
 	21, // 18: hopgate.v1.InboxGroup.progress_time:type_name -> google.protobuf.Timestamp
 	1,  // 19: hopgate.v1.OutboundLink.link:type_name -> hopgate.v1.Link
 	21, // 20: hopgate.v1.OutboundLink.oldest_time:type_name -> google.protobuf.Timestamp
-	1,  // 21: hopgate.v1.AvoidedLink.link:type_name -> hopgate.v1.Link
-	21, // 22: hopgate.v1.AvoidedLink.since:type_name -> google.protobuf.Timestamp
-	1,  // 23: hopgate.v1.CongestedQueue.link:type_name -> hopgate.v1.Link
-	1,  // 24: hopgate.v1.InboundLink.link:type_name -> hopgate.v1.Link
-	21, // 25: hopgate.v1.InboundLink.accepted_at:type_name -> google.protobuf.Timestamp
-	21, // 26: hopgate.v1.InboundLink.blocked_since:type_name -> google.protobuf.Timestamp
-	20, // 27: hopgate.v1.InboundLink.counters:type_name -> hopgate.v1.InboundLink.CountersEntry
-	21, // 28: hopgate.v1.InboundLink.window_end:type_name -> google.protobuf.Timestamp
-	21, // 29: hopgate.v1.InboundLink.false_claim_at:type_name -> google.protobuf.Timestamp
-	21, // 30: hopgate.v1.Stream.oldest_time:type_name -> google.protobuf.Timestamp
-	21, // 31: hopgate.v1.Stream.overdue_since:type_name -> google.protobuf.Timestamp
-	21, // 32: hopgate.v1.StalledChannel.since:type_name -> google.protobuf.Timestamp
-	21, // 33: hopgate.v1.ApplicationState.deferred_since:type_name -> google.protobuf.Timestamp
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	21, // 21: hopgate.v1.OutboundLink.newest_time:type_name -> google.protobuf.Timestamp
+	1,  // 22: hopgate.v1.AvoidedLink.link:type_name -> hopgate.v1.Link
+	21, // 23: hopgate.v1.AvoidedLink.since:type_name -> google.protobuf.Timestamp
+	1,  // 24: hopgate.v1.CongestedQueue.link:type_name -> hopgate.v1.Link
+	1,  // 25: hopgate.v1.InboundLink.link:type_name -> hopgate.v1.Link
+	21, // 26: hopgate.v1.InboundLink.accepted_at:type_name -> google.protobuf.Timestamp
+	21, // 27: hopgate.v1.InboundLink.blocked_since:type_name -> google.protobuf.Timestamp
+	20, // 28: hopgate.v1.InboundLink.counters:type_name -> hopgate.v1.InboundLink.CountersEntry
+	21, // 29: hopgate.v1.InboundLink.window_end:type_name -> google.protobuf.Timestamp
+	21, // 30: hopgate.v1.InboundLink.false_claim_at:type_name -> google.protobuf.Timestamp
+	21, // 31: hopgate.v1.Stream.oldest_time:type_name -> google.protobuf.Timestamp
+	21, // 32: hopgate.v1.Stream.overdue_since:type_name -> google.protobuf.Timestamp
+	21, // 33: hopgate.v1.StalledChannel.since:type_name -> google.protobuf.Timestamp
+	21, // 34: hopgate.v1.ApplicationState.deferred_since:type_name -> google.protobuf.Timestamp
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_hopgate_v1_types_proto_init() }
