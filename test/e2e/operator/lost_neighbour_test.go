@@ -60,3 +60,39 @@ func TestRetiredWitnessCanBeSkipped(t *testing.T) {
 	network.MustRun("ledger", "skip-witness", "c")
 	network.MustRun("up", "b")
 }
+
+// restoreAllButOne wipes the ledgers called names, and restores the stopped network with only their backups.
+func restoreAllButOne(t *testing.T, withoutBackup string, names ...string) *testnet.Network {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Options{Topology: lostNeighbourTopology})
+	network.MustRun("send", "--from", withoutBackup, "--to", "b", "--payload", "x", "--wait")
+	arguments := []string{"ledger", "restore", "a", "b", "c"}
+	for _, name := range names {
+		arguments = append(arguments, "--from", takeBackup(t, network, name))
+	}
+	network.MustRun("down")
+	for _, name := range names {
+		wipeReplicas(network, listReplicas(name)...)
+	}
+	testnet.RequireSubstrings(t, network.MustRun(arguments...), "b serves again", withoutBackup+" has no backup and is NOT restored")
+	return network
+}
+
+func TestEveryLedgerIsLostAndTheSequencerHasNoBackup(t *testing.T) {
+	network := restoreAllButOne(t, "a", "b", "c")
+	wipeReplicas(network, listReplicas("a")...)
+	network.MustRun("registry", "move-sequencer", "b")
+	network.MustRun("ledger", "retire", "a", "--force", "--abandon-loans", "--drain-timeout", "0s")
+	network.MustRun("up")
+	network.MustRun("send", "--from", "b", "--to", "c", "--payload", "y", "--wait")
+}
+
+func TestLedgerThatReturnsAfterARestoreWithoutItsBackupReusesNoID(t *testing.T) {
+	network := restoreAllButOne(t, "a", "b", "c")
+	network.MustRun("up")
+	network.MustRun("registry", "move-sequencer", "b") // It fails if the revisions of two ledgers differ.
+	for _, source := range []string{"a", "c"} {
+		output := network.MustRun("send", "--from", source, "--to", "b", "--payload", "y", "--wait")
+		testnet.RequireSubstrings(t, output, source+"/b/inbox/10000000000001")
+	}
+}

@@ -1,0 +1,21 @@
+# After the loss of every ledger, one missing backup made the others unusable
+
+**Found by** a model tester (the operator's tools), after the [fix for a lost neighbour](neighbour-lost-without-a-backup.md).
+
+**Symptom.** `a` and `b` had backups, `c` had none, and all disks were lost. Each command named another one that failed.
+
+**Cause.** An offline restore must name every ledger, `--from` needed a file for each named one, and only a running sequencer can retire `c`.
+
+**Fix.** A restore that names every ledger accepts missing files. Its revision is the one of any offline restore, so `c` gets a new incarnation too, and reuses no ID if it returns.
+The command starts only the ledgers with a file, and skips `c` as their witness while it has no leader. That skip is safe because each of them starts a new incarnation.
+The output names `c`. A forgotten file loses nothing: `ledger restore c --from FILE` follows.
+
+| Option | Verdict |
+|---|---|
+| A flag for the missing files | Naming the ledger already says that it is lost |
+| Move the sequencer in the offline revision | Not needed: `registry move-sequencer` works once the others serve, and it has the fences that an offline move would lack |
+| Let `ledger restore a b --from` continue an offline revision | Two commands, and a second meaning of a valid permit |
+
+**Tests.** `TestEveryLedgerIsLostAndTheSequencerHasNoBackup` and `TestLedgerThatReturnsAfterARestoreWithoutItsBackupReusesNoID`.
+
+**Cost.** As in any offline restore, the directory must have the newest revisions. The backups that are given check that, and the missing one cannot.
