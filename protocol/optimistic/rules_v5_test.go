@@ -3,6 +3,7 @@ package optimistic_test
 import (
 	"testing"
 
+	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -34,4 +35,15 @@ func TestLinkStateUnderRulesV5(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
+}
+
+// The sender is rolled back, serves, and certifies another block at a height that proposer 0 has claimed truthfully.
+func TestKnownIssueRestoreLeavesAnHonestProposerRemoved(t *testing.T) {
+	link, lost, replacement := newLink(), newCheckpoint(5, 1), newCheckpoint(5, 2)
+	lost.Time, replacement.Time = startTime, startTime.Add(ir.Second)
+	requireSteps(t, link, activateRulesV5, claim(0, 0, "", lost), advance(ir.Second), certify(replacement, ""), restoreSender)
+	// The generation counts the removal and the restore.
+	err := link.Run(claim(0, 2, "", newCheckpoint(ir.IncarnationSpan+1, 1)))
+	knownissue.Expect(t, err != nil, "a receiver cannot tell the claim of a lost block from a false one")
+	requireSteps(t, link, unfreeze, claim(0, 3, "", newCheckpoint(ir.IncarnationSpan+2, 1)))
 }
