@@ -94,12 +94,22 @@ func (s *Scheduler) probePaths(stream *Stream, group *Group) {
 	for _, f := range group.Flights {
 		if isWaitingForAnswer(f) {
 			s.probePath(stream, group, f.Attempt.Path, sequence)
+			s.probeRoute(stream, group, sequence)
 		}
 	}
 	s.searchPaths(stream, group, sequence)
 	group.Probes.RoundAt = s.block.Time
 	group.Probes.RoundCount++
 	group.ProbeAt = s.getProbeTime(group)
+}
+
+// probeRoute probes the group's usable route, unless it has a recent answer, while a flight waits on another path. An idle
+// link reports no stop, so the flight would otherwise wait once more on each dead path. It needs rules version 5.
+func (s *Scheduler) probeRoute(stream *Stream, group *Group, sequence uint64) {
+	path := group.Route.Path
+	if s.block.HasRulesV5() && s.getCondition(stream, path).isUsable() && !s.hasRecentAnswer(stream.findPath(path)) {
+		s.probePath(stream, group, path, sequence)
+	}
 }
 
 // searchPaths probes the paths that were probed longest ago, unless the group is on a near path that is known to work.
