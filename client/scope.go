@@ -74,13 +74,14 @@ func (c *Client) fetchIncarnation(ctx context.Context, ledgerName string) (ir.Le
 	return ledger, max(c.getIncarnationSample(ledger).incarnation, c.Registry().GetLedger(ledger).Incarnation), ctx.Err()
 }
 
-// selectScope returns the scope of the producer's next transaction. It needs the mutex.
-func (p *Producer) selectScope() scope {
+// selectScope returns the scope of transaction, which is the producer's next. It needs the mutex.
+func (p *Producer) selectScope(transaction *ir.ClientTransaction) scope {
 	if !p.window.hasStarted() {
 		p.window.incarnation = p.ledgerScope.incarnation
 	}
 	switch key := p.options.key; {
-	case !p.ledgerScope.isSet:
+	// The client can learn of rules version 4 before the producer's next heartbeat, and a SendKey is invalid without a scope.
+	case !p.ledgerScope.isSet && !transaction.HasSendKeys():
 		return scope{}
 	case p.options.keyCreatedAt == 0:
 		return scope{isSet: true, incarnation: p.window.incarnation}
@@ -94,13 +95,13 @@ func (p *Producer) selectScope() scope {
 
 // dateTransaction sets the scope, the flags, ValidUntil and KeyCreatedAt of the producer's next transaction. It needs the mutex.
 func (p *Producer) dateTransaction(transaction *ir.ClientTransaction, now time.Time) {
-	selected := p.selectScope()
+	selected := p.selectScope(transaction)
 	transaction.IsScoped, transaction.Incarnation = selected.isSet, selected.incarnation
 	transaction.HasEarlierKey = selected.hasEarlierKey
 	transaction.ContinuesAfterRefusal = selected.isSet && p.options.ContinueAfterRefusal
 	transaction.KeepsKeysUnused = p.hasRulesV5 && (p.options.keyProducer != ir.ProducerID{} || transaction.HasSendKeys())
 	localTime, signedAt := ir.Time(now.UnixMilli()), p.client.clocks.getLedgerTime(p.ledger, now)
-	if !p.ledgerScope.isSet {
+	if !selected.isSet {
 		signedAt = min(signedAt, localTime)
 	}
 	// Below rules version 4, a restored ledger checks the date of every transaction with Acknowledged 0.

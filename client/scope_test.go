@@ -170,3 +170,20 @@ func TestClientWhoseClockIsBehindWritesToARestoredLedger(t *testing.T) {
 		}
 	})
 }
+
+func TestKeyedSendIsScopedBeforeItsProducerLearnsOfTheActivation(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		l := startScopedLedger(t, 0)
+		l.rulesVersion.Store(3)
+		l.omitsHeartbeats.Store(true)
+		producer := newProducer(t, l.sdk, client.ProducerOptions{})
+		mustSucceed(t, producer.Send(t.Context(), client.Message{Destination: "B", Payload: []byte("m1")}, func(ir.MessageID, error) {}))
+		mustSucceed(t, producer.Flush(t.Context()))
+		l.rulesVersion.Store(4)
+		l.expectScope("2, earlier key", "m2", time.Time{}) // Its own stream reports the activation to the client.
+		mustSucceed(t, <-startKeyedSend(t, producer, "m3"))
+		if last := l.last.Load(); !last.IsScoped || last.Incarnation != 2 {
+			t.Errorf("the last transaction is %+v, expected the scope of incarnation 2", last)
+		}
+	})
+}
