@@ -3,14 +3,19 @@ package client
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"github.com/fallowmere/hopgate/ir"
 	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
 )
 
+// maxResolutionWait bounds how long a source that is down delays the error for an undecided message with a known digest.
+const maxResolutionWait = time.Second
+
 // GetProof returns the proof of the outcome of the message that GetStatus describes, or
-// ir.CodeUnknownMessage while there is no outcome. The proof is the destination's, or the source's if
-// the destination has pruned the message's digest or does not answer. GetProof does not verify it.
+// ir.CodeUnknownMessage while there is no outcome, or ir.CodeOutcomeUnknown if only an administrator has resolved it.
+// The proof is the destination's, or the source's if the destination has pruned the message's digest or does not
+// answer. GetProof does not verify it.
 //
 // If the status has only Status.Unconfirmed, the proof is of that decision, and names its digest.
 func (c *Client) GetProof(ctx context.Context, id ir.MessageID) (*ir.Proof, error) {
@@ -26,7 +31,9 @@ func (c *Client) GetProofByDigest(ctx context.Context, id ir.MessageID, digest i
 	var destinationErr error
 	if query.digest != "" {
 		var proof *ir.Proof
-		if proof, destinationErr = c.readProof(ctx, id.Destination, query); !needsSourceProof(destinationErr) {
+		proof, destinationErr = c.readProof(ctx, id.Destination, query)
+		isFinal := ir.GetCode(destinationErr) == ir.CodeUnknownMessage && c.isResolved(ctx, query)
+		if !needsSourceProof(destinationErr) && !isFinal {
 			return proof, destinationErr
 		}
 	}
@@ -55,6 +62,14 @@ func (c *Client) GetProofByDigest(ctx context.Context, id ir.MessageID, digest i
 		return nil, destinationErr
 	}
 	return c.readProof(ctx, id.Source, query)
+}
+
+// isResolved reports whether the source confirms within maxResolutionWait that an administrator has resolved the message.
+func (c *Client) isResolved(ctx context.Context, query messageQuery) bool {
+	ctx, cancel := context.WithTimeout(ctx, maxResolutionWait)
+	defer cancel()
+	source, err := c.readSource(ctx, query)
+	return err == nil && source.Resolved
 }
 
 // needsSourceProof reports whether the destination's error leaves only the source's proof.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -69,6 +70,40 @@ func TestSourceAnswersForASettledMessageWithoutTheDestination(t *testing.T) {
 		}
 		if status, err := sdk.GetStatus(t.Context(), settled); err != nil || !status.ResultUnknown {
 			t.Errorf("the status is %+v with the error %v, expected an unknown result", status, err)
+		}
+	})
+}
+
+// undecidedDestination has no outcome of any message.
+type undecidedDestination struct {
+	hopgatev1connect.UnimplementedLedgerServiceHandler
+}
+
+func (undecidedDestination) GetProof(
+	context.Context, *connect.Request[hopgatev1.GetProofRequest],
+) (*connect.Response[hopgatev1.GetProofResponse], error) {
+	refusal := connect.NewError(connect.CodeNotFound, errors.New("no outcome"))
+	detail, _ := connect.NewErrorDetail(&hopgatev1.Error{Code: string(ir.CodeUnknownMessage)})
+	refusal.AddDetail(detail)
+	return nil, refusal
+}
+
+func TestUndecidedMessageWithADigestWaitsOneSecondForASourceThatIsDown(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		description := &topology.Topology{
+			Ledgers: []topology.Ledger{{Name: "A", Replicas: 4}, {Name: "B", Replicas: 4}},
+			Links:   []topology.Link{{Between: []string{"A", "B"}, Protocol: "light_client"}},
+		}
+		sdk := startFakeNetwork(t, description, client.Options{}, func(name string) hopgatev1connect.LedgerServiceHandler {
+			if name[0] == 'B' {
+				return undecidedDestination{}
+			}
+			return hopgatev1connect.UnimplementedLedgerServiceHandler{}
+		})
+		id, start := ir.MessageID{Stream: ir.Stream{Source: 1, Destination: 2, Application: "inbox"}, Sequence: 1}, time.Now()
+		_, err := sdk.GetProofByDigest(t.Context(), id, ir.Hash{1})
+		if elapsed := time.Since(start); ir.GetCode(err) != ir.CodeUnknownMessage || elapsed > time.Second {
+			t.Errorf("the error is %v after %v, expected %s within 1s", err, elapsed, ir.CodeUnknownMessage)
 		}
 	})
 }

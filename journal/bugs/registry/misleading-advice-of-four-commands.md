@@ -11,4 +11,4 @@
 
 **Cost.** A rolling restart that times out probes its members once more.
 
-**Left.** With a digest, and in the TypeScript SDK, the proof of such a message still fails with the destination's `unknown_message`. With a digest, reading the source too would make each poll of an undecided message wait for a source that is down.
+With a digest, and in the TypeScript SDK, the proof of a resolved message needed [another fix](../sdk/proof-of-resolved-message-is-unknown-message.md).

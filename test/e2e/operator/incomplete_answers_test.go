@@ -50,6 +50,7 @@ func TestProofOfAResolvedMessageAdvisesNoWait(t *testing.T) {
 	network := testnet.Start(t, testnet.Options{Topology: pairTopology})
 	network.MustRun("link", "pause", "a", "b")
 	id := strings.TrimSpace(network.MustRun("send", "--from", "a", "--to", "b", "--payload", "x"))
+	digest := testnet.RunJSON[struct{ Digest string }](network, "status", id)[0].Digest
 	network.MustRun("down", "b")
 	network.MustRun("ledger", "retire", "b", "--force")
 	network.MustRun("up", "b")
@@ -58,6 +59,7 @@ func TestProofOfAResolvedMessageAdvisesNoWait(t *testing.T) {
 	})
 	network.MustRun("resolve", id, "--as", "failed")
 	requireFailure(t, network.Run("proof", id), "an administrator resolved the message")
+	requireFailure(t, network.Run("proof", id, "--digest", digest), "an administrator resolved the message")
 }
 
 func TestLossesFailWhileASourceIsPending(t *testing.T) {

@@ -11,6 +11,8 @@ func TestClientAcrossRestores(t *testing.T) { runOnTwoLedgers(t, "restore.js") }
 
 func TestStatusAcrossRestores(t *testing.T) { runOnTwoLedgers(t, "status.js") }
 
+func TestProofOfAResolvedMessageIsUnknown(t *testing.T) { runOnTwoLedgers(t, "resolved-proof.js") }
+
 func TestClientWithAClockThatIsAhead(t *testing.T) { runWithRules(t, "clock.js", 3) }
 
 func TestClientAcrossTheActivationOfScopes(t *testing.T) { runWithRules(t, "scope.js", 3) }

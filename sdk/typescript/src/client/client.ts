@@ -62,6 +62,8 @@ const TRACE_TIMEOUT_FACTOR = 3;
 const REVISION_POLL_INTERVAL_MS = 30_000;
 /** The age of a ledger's last poll from which a request waits for the next one. */
 const MAX_POLL_AGE_MS = REVISION_POLL_INTERVAL_MS + 5000;
+/** Bounds how long a source that is down delays the error for the proof of an undecided message with a known digest. */
+const MAX_RESOLUTION_WAIT_MS = 1000;
 const DISCOVERY_INTERVAL_MS = 1000;
 const DISCOVERY_BATCH_SIZE = 5;
 /** The refusals of a transaction whose time of signing is far ahead of the ledger's time, or far behind it. */
@@ -645,7 +647,13 @@ export class Client {
       try {
         return await this.#read(destination, "GetProof", { id: query.id, digest: query.digest });
       } catch (error) {
-        if (!(error instanceof HopgateError) || error.code !== "pruned") {
+        const code = error instanceof HopgateError ? error.code : undefined;
+        if (code === "unknown_message") {
+          // A resolved message has no outcome to wait for, and the source's error says so.
+          const timeout = sleep(MAX_RESOLUTION_WAIT_MS, undefined, { ref: false });
+          status ??= await Promise.race([this.#readSource(query).catch(() => undefined), timeout]);
+          if (!status?.resolved) throw error;
+        } else if (code !== "pruned") {
           ignoreOutage(error);
           status ??= await this.#readSource(query).catch(() => undefined);
           if (!status?.verdict || status.resolved) throw error;
