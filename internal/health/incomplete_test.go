@@ -47,3 +47,19 @@ func TestUnlistedRefusalsAreCountedWithTheirRepeats(t *testing.T) {
 		}
 	}
 }
+
+func TestFailuresWithoutAClientCauseAWarningOnlyUnderASenderFilter(t *testing.T) {
+	recorded := []client.FailedMessage{{Status: &client.Status{Sender: "alice"}}, {Status: &client.Status{Caller: "alice"}}}
+	unrecorded := append(slices.Clip(recorded), client.FailedMessage{Status: &client.Status{}})
+	filter := client.MessageFilter{Sender: "alice"}
+	const expected = "whose client is not recorded, which may not be those of alice"
+	if warning := health.DescribeUnknownSenders(filter, unrecorded); !strings.Contains(warning, expected) {
+		t.Errorf("the warning is %q, expected %q", warning, expected)
+	}
+	if warning := health.DescribeUnknownSenders(filter, recorded); warning != "" {
+		t.Errorf("failures with a sender or a caller have the warning %q, expected none", warning)
+	}
+	if warning := health.DescribeUnknownSenders(client.MessageFilter{}, unrecorded); warning != "" {
+		t.Errorf("a filter without a sender has the warning %q, expected none", warning)
+	}
+}
