@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/internal/gateway/gatewaytest"
 	"github.com/fallowmere/hopgate/internal/keys"
+	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/ledger"
 	"github.com/fallowmere/hopgate/internal/testnet"
 	"github.com/fallowmere/hopgate/ir"
@@ -22,6 +24,7 @@ import (
 )
 
 // register stores the input of its last call. Its query "long" reads that for several steps, and while isLooping.
+// Its query "compute" reads nothing while isLooping.
 type register struct {
 	app.Application
 	isLooping                atomic.Bool
@@ -41,6 +44,9 @@ func (r *register) Query(view app.View, request []byte) ([]byte, error) {
 	defer r.runningCount.Add(-1)
 	for readCount := 0; string(request) == "long" && (readCount < 10_000 || r.isLooping.Load()); readCount++ {
 		view.Get("value")
+	}
+	for string(request) == "compute" && r.isLooping.Load() {
+		runtime.Gosched()
 	}
 	return view.Get("value"), nil
 }
@@ -154,6 +160,23 @@ func TestCancelledLongQueryEndsItsHandler(t *testing.T) {
 	testnet.WaitUntil(t, "the handler ends", func() bool { return f.runningCount.Load() == 0 })
 	f.isLooping.Store(false)
 	f.expectAnswer(f.readValue(t.Context(), "long"), "first")
+}
+
+func TestKnownIssueQueryThatOnlyComputesHoldsTheEventLoop(t *testing.T) {
+	f := newQueryFixture(t)
+	f.isLooping.Store(true)
+	defer f.isLooping.Store(false)
+	ctx, cancel := context.WithCancel(t.Context())
+	answer := make(chan string, 1)
+	go func() { answer <- f.readValue(ctx, "compute") }()
+	testnet.WaitUntil(t, "the handler runs", func() bool { return f.runningCount.Load() == 1 })
+	cancel()
+	f.expectAnswer(<-answer, connect.CodeCanceled.String())
+	isIdle := f.actorMutex.TryLock()
+	if isIdle {
+		f.actorMutex.Unlock()
+	}
+	knownissue.Expect(t, !isIdle, "the handler of a cancelled query keeps the event loop from applying blocks")
 }
 
 func TestLongQueryDoesNotReadAReplacedState(t *testing.T) {

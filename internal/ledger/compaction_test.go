@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/storage"
 )
 
@@ -28,8 +29,8 @@ func (l pinningLog) Compact(index uint64) error {
 	return l.Log.Compact(index)
 }
 
-func TestLogIsCompactedByTheCommitThatUnpinsIt(t *testing.T) {
-	t.Parallel()
+// startUnpinnedFollower returns an idle group, and a follower whose log was pinned throughout its blocks until now.
+func startUnpinnedFollower(t *testing.T) (*testGroup, *testReplica) {
 	g := newTestGroup(t, 1, 4, func(config *Config) {
 		config.CommitInterval, config.LogSlackBytes = 500*time.Millisecond, 5000
 	})
@@ -41,8 +42,22 @@ func TestLogIsCompactedByTheCommitThatUnpinsIt(t *testing.T) {
 		g.submit(leader, strings.Repeat(letter, 3000))
 		g.world.RunFor(3 * time.Second)
 	}
-	// The next block is too small to move an entry out of the slack.
 	isPinned = false
+	return g, follower
+}
+
+func TestKnownIssueIdleLedgerKeepsItsObsoleteLog(t *testing.T) {
+	t.Parallel()
+	g, follower := startUnpinnedFollower(t)
+	g.world.RunFor(time.Minute)
+	base, _ := follower.disk.Log().GetBase()
+	knownissue.Expect(t, base < follower.log.GetBaseIndex(), "without a block, nothing compacts the log after its pin has ended")
+}
+
+func TestLogIsCompactedByTheCommitThatUnpinsIt(t *testing.T) {
+	t.Parallel()
+	g, follower := startUnpinnedFollower(t)
+	// The next block is too small to move an entry out of the slack.
 	g.commitNext()
 	g.world.RunFor(3 * time.Second)
 	if base, _ := follower.disk.Log().GetBase(); base == 0 || base != follower.log.GetBaseIndex() {

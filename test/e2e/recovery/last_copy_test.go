@@ -11,6 +11,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/testnet"
 )
 
@@ -42,6 +43,28 @@ func (f *fixture) flipPayloadByte(name, payload string) {
 	}
 }
 
+// damageEveryDisk sends payloads, stops the network, deletes the first lostCount disks of a, and flips a byte of a
+// different payload on each other disk.
+func (f *fixture) damageEveryDisk(lostCount int) (payloads []string) {
+	f.t.Helper()
+	for range len(replicas) + 1 {
+		payloads = append(payloads, rand.Text())
+		f.runCommand("send --from a --to b --wait --payload", payloads[len(payloads)-1])
+	}
+	testnet.WaitUntil(f.t, "every disk of a has the last payload", func() bool {
+		return !slices.ContainsFunc(replicas, func(name string) bool { return len(f.listFilesWith(name, payloads[len(replicas)])) == 0 })
+	})
+	f.runCommand("down")
+	for index, replica := range replicas {
+		if index < lostCount {
+			f.RequireNoError(os.RemoveAll(f.Directory.GetDataDirectory(replica)))
+		} else {
+			f.flipPayloadByte(replica, payloads[index])
+		}
+	}
+	return payloads
+}
+
 func TestDamageToEveryDiskErasesNoLastCopyAndReusesNoID(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
@@ -51,22 +74,7 @@ func TestDamageToEveryDiskErasesNoLastCopyAndReusesNoID(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := startFixture(t)
-			var payloads []string
-			for range len(replicas) + 1 {
-				payloads = append(payloads, rand.Text())
-				f.runCommand("send --from a --to b --wait --payload", payloads[len(payloads)-1])
-			}
-			testnet.WaitUntil(t, "every disk of a has the last payload", func() bool {
-				return !slices.ContainsFunc(replicas, func(name string) bool { return len(f.listFilesWith(name, payloads[len(replicas)])) == 0 })
-			})
-			f.runCommand("down")
-			for index, replica := range replicas {
-				if index < test.lostCount {
-					f.RequireNoError(os.RemoveAll(f.Directory.GetDataDirectory(replica)))
-				} else {
-					f.flipPayloadByte(replica, payloads[index])
-				}
-			}
+			payloads := f.damageEveryDisk(test.lostCount)
 			f.Run(append([]string{"up", "a", "--timeout", "1s"}, test.flags...)...)
 			f.waitForFinding(`"disk_corrupt"`)
 			f.Run("ledger", "skip-witness", "b")
@@ -79,4 +87,14 @@ func TestDamageToEveryDiskErasesNoLastCopyAndReusesNoID(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKnownIssueDamagedDisksAreNotMerged(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.damageEveryDisk(1)
+	f.Run("up", "--timeout", "1s")
+	f.waitForFinding(`"disk_corrupt"`)
+	result := f.Run("send", "--from", "a", "--to", "b", "--payload", "x", "--request-timeout", "3s")
+	knownissue.Expect(t, result.ExitCode != 0, "a serves nothing, although two of its disks have an intact copy of each block")
 }

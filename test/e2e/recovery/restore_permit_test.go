@@ -13,6 +13,7 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/deploy"
 	"github.com/fallowmere/hopgate/internal/keys"
+	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/internal/testnet"
 )
@@ -271,6 +272,27 @@ func TestInterruptedFinishRestoreContinuesWhileAMajorityHasKeptRunning(t *testin
 	f.startWaitingLedger("a")
 	operator.runCommand("ledger finish-restore a")
 	f.requireNextID("a/b/inbox/10000000000001")
+}
+
+func TestKnownIssueRestartDuringFinishRestoreNeedsAnotherRestore(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	operator := f.restoreFromOtherDirectory()
+	f.startWaitingLedger("a")
+	operator.spendPermitOnly()
+	f.runCommand("down a")
+	f.startWaitingLedger("a")
+	isRefused := operator.Run("ledger", "finish-restore", "a").ExitCode != 0
+	if isRefused {
+		operator.requireFailure("`hopgate ledger restore a`", "ledger finish-restore a")
+		f.runCommand("down a")
+		operator.runCommand("ledger restore a")
+		f.copyTree(operator.Directory.GetRevisionsDirectory(), f.Directory.GetRevisionsDirectory())
+		f.startWaitingLedger("a")
+		operator.runCommand("ledger finish-restore a")
+		f.requireNextID("a/b/inbox/20000000000001")
+	}
+	knownissue.Expect(t, isRefused, "finish-restore refuses replicas that have restarted since it spent the permit")
 }
 
 // No replica gets the first announcement, as if their leader had lost it in a truncation of the logs.
