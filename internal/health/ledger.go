@@ -155,12 +155,27 @@ func (d *diagnosis) hasLog(name string) bool {
 	return replica.StartIndex > 0 || wait != recovery.WaitOperator && wait != recovery.WaitMembers
 }
 
+// explainFirstStart returns the problem of a new ledger. A binary without rules version 4 accepts no first start.
+func (d *diagnosis) explainFirstStart(record *registry.Ledger) *Problem {
+	problem := newProblem(CauseDiskEmpty, "it is new, and waits for its first start").
+		setRemedy("start all its hosts, and run %s", "ledger first-start "+record.Name)
+	var outdated []string
+	for _, name := range d.listMembers(record) {
+		if observed := d.Processes[name]; observed.Version != 0 && observed.RulesVersion == 0 {
+			outdated = append(outdated, name+" on host "+d.Registry.GetProcess(name).Host)
+		}
+	}
+	if len(outdated) > 0 {
+		problem.Remedy = "restart " + strings.Join(outdated, ", ") + " with this release; then " + problem.Remedy
+	}
+	return problem
+}
+
 // explainEmptyDisks returns the problem of a ledger with a majority of empty disks. All such ledgers need one restore,
 // because they cannot detect each other's lost blocks. A forced recovery needs a log.
 func (d *diagnosis) explainEmptyDisks(record *registry.Ledger) *Problem {
 	if slices.Contains(d.UnstartedLedgers, record.Name) {
-		return newProblem(CauseDiskEmpty, "it is new, and waits for its first start").
-			setRemedy("start all its hosts, and run %s", "ledger first-start "+record.Name)
+		return d.explainFirstStart(record)
 	}
 	if problem := d.explainUnknownDisks(record); problem != nil {
 		return problem

@@ -37,6 +37,8 @@ type processSymptom struct {
 	isOutage, isPast bool
 	// hasEmptyMajority is set if the process is a replica with an empty disk, like most of its ledger's.
 	hasEmptyMajority bool
+	// isUnstarted is set if that is because the ledger awaits its first start.
+	isUnstarted bool
 }
 
 // describe returns the problem of the processes called names.
@@ -77,7 +79,9 @@ func (s processSymptom) describe(names []string) *Problem {
 	case CauseSaturated:
 		problem.setRemedy("give its host more or faster cores, stop other work there, or lower the load")
 	case CauseDiskEmpty, CauseDiskOld, CauseDiskCorrupt, CauseRecovering:
-		if s.hasEmptyMajority {
+		if s.isUnstarted {
+			problem.setRemedy("its ledger is new; run %s unless it runs, and follow the ledger's remedy", "up "+arguments)
+		} else if s.hasEmptyMajority {
 			problem.setRemedy("most disks of its ledger are empty, so it cannot recover; put them back if they exist, and run %s. "+
 				"Otherwise follow the ledger's remedy once its replicas run", "up "+arguments)
 		} else if !s.isPast {
@@ -112,6 +116,7 @@ func (d *diagnosis) diagnoseProcesses() (findings []Finding) {
 				continue
 			}
 			symptom.hasEmptyMajority = symptom.isEmptyDisk() && d.hasMostlyEmptyDisks(d.ledgersByReplica[process.Name], canProbe)
+			symptom.isUnstarted = symptom.hasEmptyMajority && slices.Contains(d.UnstartedLedgers, d.ledgersByReplica[process.Name].Name)
 			key := groupKey{processSymptom: symptom, ledger: d.ledgersByReplica[process.Name], role: process.Role}
 			if groups[key] == nil {
 				order = append(order, key)
