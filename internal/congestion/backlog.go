@@ -9,3 +9,12 @@ func (t *Table) RaiseDebt(client string, load Load, now ir.Time) {
 		l.debts.addCost(client, load.Cost-l.debts.byClient[client], l.rate, now)
 	}
 }
+
+// ClearDebts ends the debts at the rate limit of each link that isUnlimited.
+func (t *Table) ClearDebts(isUnlimited func(ir.LinkID) bool) {
+	for queue, l := range t.limiters {
+		if l.isFixed && isUnlimited(queue.Link) {
+			l.debts = debts{}
+		}
+	}
+}

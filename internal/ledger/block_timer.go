@@ -93,8 +93,9 @@ func (r *Replica) GetMedianUtilization() float64 {
 // machineWake is the machine's GetNextWake after the block with the time readAt.
 type machineWake struct {
 	dueAt, readAt ir.Time
-	// expectedAt is the block time at the admission of the last transaction with Timing.LeavesWork.
-	expectedAt ir.Time
+	// inputAt is the block time at the admission of the last transaction that is not deferrable, or that of the last
+	// block of an earlier leader.
+	inputAt ir.Time
 	// regularWork is the Result.Work of the last applied regular block.
 	regularWork int
 }
@@ -162,16 +163,31 @@ func (p *proposer) getEmptyBlockDeadline() time.Duration {
 	case r.clock.HasUnsavedStep() || p.witnesses.NeedsServiceBlock() || p.witnesses.HasUnannouncedMember():
 		return p.scheduler.GetContinuationDeadline()
 	case p.witnesses.IsWaiting():
-	case p.wake.isWorkLeftOver() || p.wake.readAt < p.wake.expectedAt:
+	case p.wake.isWorkLeftOver():
 		// More blocks do not help a replica that cannot keep up with them.
 		if r.getApplyLag() > maxClientApplyLag {
 			return eventloop.Never
 		}
 		return p.scheduler.GetContinuationDeadline()
-	case p.wake.dueAt > p.lastRegularTime || p.lastBlockTime == 0:
-		return p.scheduler.GetTimerDeadline(r.clock.ToDeadline(clock.ToValue(p.wake.dueAt)))
+	default:
+		dueAt := p.getPacedBlockTime()
+		if p.wake.dueAt > p.lastRegularTime || p.lastBlockTime == 0 {
+			dueAt = min(dueAt, p.wake.dueAt)
+		}
+		return p.scheduler.GetTimerDeadline(r.clock.ToDeadline(clock.ToValue(dueAt)))
 	}
 	return eventloop.Never
+}
+
+// getPacedBlockTime returns the time of the next block for the output that a pending block may withhold, or ir.Never.
+// GetNextWake shows such output only a finality delay later, and a block that is made then needs that delay again.
+func (p *proposer) getPacedBlockTime() ir.Time {
+	r, interval := p.replica, p.replica.machine.GetPacingInterval()
+	hasPendingWork := p.wake.readAt < p.wake.inputAt || p.wake.dueAt <= p.lastRegularTime
+	if !hasPendingWork || interval == 0 || r.config.FinalityDelay <= interval || r.getApplyLag() > maxClientApplyLag {
+		return ir.Never
+	}
+	return p.lastRegularTime.Add(interval)
 }
 
 // GetNextTick returns the time until a leader's next block for new messages, and between such blocks. Both

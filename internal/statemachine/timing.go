@@ -12,9 +12,6 @@ type Timing struct {
 	MayBeOvertaken bool
 	// StartsMessages is set if its output is new messages.
 	StartsMessages bool
-	// LeavesWork is set if work is expected to be left over after the transaction's block. The leader then continues
-	// with blocks at once, and not a finality delay later, when GetNextWake says so.
-	LeavesWork bool
 	// IsImmediate requires a block with exactly the time that Admit got. It requires HasNoOutput and no OrderKey.
 	IsImmediate bool
 	// IsDeferrable is set if nobody waits for the transaction.

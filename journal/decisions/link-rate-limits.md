@@ -18,7 +18,7 @@ With three sources that sent batches of 1,000 lines over a link of 200/s, a four
 
 1. New messages have a bucket of half a second of the limit, shared fairly among clients. It refills at twice the limit, so it shapes bursts only. A sustained overload by handlers still makes the link late, and sources still leave it.
 2. The rest is withheld, and drains with the resends at a pace from a quarter of the limit, which yields to the link's logged queue. The receiver's allowance for small batches ends.
-3. The backlog counts as its client's debt at admission, also with a single writer, and against its outbox share.
+3. The rest of a burst counts as its client's debt at the lowest limit of its path, also with a single writer, and against its outbox share.
 4. The congestion limiter knows the link's capacity. It starts at the first hint whose arrivals exceed that, with the source's fair share, and its floor is at most an eighth of it.
 
 Items 1 to 3 need rules version 5. Item 4 is not replicated.
@@ -60,7 +60,8 @@ Without a rate limit, `BenchmarkSource` took 5.2, 5.5 and 6.0 µs per message be
 
 - **New messages starved their own client's burst,** and an accepted one expired in `TestNewSendsLeaveAFullOutboxToResends`. They now join it, and their tokens send its oldest messages.
 - **The pace is slower than the repayment of the debt,** so without item 3 the backlog grew. In a run that also lacked the rule above, three sources saved 24,000 messages in 40 s, and the link carried two thirds of its limit.
-- **An idle source with 12 s of finality sent the rest of a burst 12 s late.** Its leader now continues with blocks from the admission on (`Timing.LeavesWork`).
+- **An idle source with 12 s of finality sent the rest of a burst 12 s late.** Its leader now continues with blocks from the admission on (`Machine.GetPacingInterval`).
+- **[Four regressions](../bugs/limits/withheld-bursts-regress.md)** of the first version: the prediction of a burst, the debt of an outage's backlog, the debt at other links, and new messages in the pace.
 - **The limiter's floor of 1,024/s** restored five times the link's capacity whenever the queue was empty. A queue of that size without a `rate_limit` still has that floor.
 
 ## Cost

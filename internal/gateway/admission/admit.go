@@ -131,7 +131,6 @@ func (c *Controller) admitTransaction(encoded []byte, now ir.Time, mayDefer bool
 		case *ir.ClientTransaction:
 			if err = c.checkClientLoad(transaction.Sender, now); err == nil {
 				err = c.admitClientTransaction(transaction, work, now, false)
-				timing.LeavesWork = err == nil && c.exceedsBurst(transaction)
 			}
 		case *ir.Delivery:
 			if len(transaction.Certificate) > 0 && !c.parts.Block.HasRulesV5() {

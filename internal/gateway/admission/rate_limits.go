@@ -1,10 +1,7 @@
 package admission
 
 import (
-	"slices"
-
 	"github.com/fallowmere/hopgate/internal/congestion"
-	"github.com/fallowmere/hopgate/internal/gateway/retry"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -28,30 +25,25 @@ func (c *Controller) ChargeRateLimits(client string, sent []ir.MessageID) {
 	}
 }
 
-// RepayAppliedDebts follows a revision. The time before it repays at the former rate limits.
-func (c *Controller) RepayAppliedDebts() { c.appliedLimits.Advance(c.parts.Block.Time) }
-
-// RaiseDebts counts the messages that wait for the pace of a rate limit as their owners' debts, which the leader has
-// repaid at the whole limit. The counts are one finality delay old, and one more second of the limit is free, so the
-// resends of a light client cause no refusal.
-func (c *Controller) RaiseDebts(counts map[retry.LimitedBacklog]uint64) {
-	freeSeconds := (c.parts.Block.Ledger.FinalityDelay + ir.Second).Std().Seconds()
-	for backlog, count := range counts {
-		profile := c.parts.Block.Registry.GetProfile(backlog.Link)
-		load := newRateLimitLoad(profile, float64(count)-freeSeconds*float64(profile.Link.RateLimit))
-		c.view.queues.limits.RaiseDebt(backlog.Owner, load, max(c.view.now, c.parts.Block.Time))
+// RepayAppliedDebts follows a revision. The time before it repays at the former rate limits, and the removal of a limit
+// ends the debts at it.
+func (c *Controller) RepayAppliedDebts() {
+	c.appliedLimits.Advance(c.parts.Block.Time)
+	isUnlimited := func(link ir.LinkID) bool {
+		profile := c.parts.Block.Registry.GetProfile(link)
+		return profile == nil || profile.Link.RateLimit == 0
 	}
+	c.appliedLimits.ClearDebts(isUnlimited)
+	c.view.queues.limits.ClearDebts(isUnlimited)
 }
 
-// exceedsBurst reports whether the source is expected to withhold messages of transaction for a rate limit.
-func (c *Controller) exceedsBurst(transaction *ir.ClientTransaction) bool {
-	if !c.parts.Block.HasRulesV5() || !c.parts.Paths.SharesRateLimits() {
-		return false
-	}
-	paths, _ := c.predictLoads(transaction, true)
-	return slices.ContainsFunc(c.listLoads(paths), func(load congestion.Load) bool {
-		return load.Kind == congestion.KindRateLimit && load.Cost > max(float64(load.RateLimit/retry.BurstDivisor), 1)
-	})
+// RaiseDebt counts the excess of owner at link as its debt, which the leader has repaid at the whole rate limit although
+// the pace is lower. count is one finality delay old, and one more second of the limit is free.
+func (c *Controller) RaiseDebt(owner string, link ir.LinkID, count uint64) {
+	freeSeconds := (c.parts.Block.Ledger.FinalityDelay + ir.Second).Std().Seconds()
+	profile := c.parts.Block.Registry.GetProfile(link)
+	load := newRateLimitLoad(profile, float64(count)-freeSeconds*float64(profile.Link.RateLimit))
+	c.view.queues.limits.RaiseDebt(owner, load, max(c.view.now, c.parts.Block.Time))
 }
 
 func newRateLimitLoad(profile *registry.Profile, count float64) congestion.Load {

@@ -169,9 +169,12 @@ func (s *Scheduler) getFeedbackDelay(path ir.Path, index int) ir.Duration {
 
 // adjustPace sets the Limit of pace for the current block.
 func (s *Scheduler) adjustPace(pace *linkPace, load ir.Load, limits pacing.Limits) {
-	rate := pace.Rate.Adjust(load, s.block.Time, limits)
+	pace.Limit, pace.Height = s.newPaceLimit(pace.Rate.Adjust(load, s.block.Time, limits)), s.block.Height
+}
+
+func (s *Scheduler) newPaceLimit(rate int64) quota.RateLimit {
 	burstTime := pacing.AdjustmentInterval + s.block.Ledger.BlockInterval
-	pace.Limit, pace.Height = quota.RateLimit{PerSecond: rate, Burst: 1 + rate*int64(burstTime)/int64(ir.Second)}, s.block.Height
+	return quota.RateLimit{PerSecond: rate, Burst: 1 + rate*int64(burstTime)/int64(ir.Second)}
 }
 
 // dropIdlePaces makes the next backlog start at the initial rate.
@@ -180,7 +183,7 @@ func (s *Scheduler) dropIdlePaces() {
 	lifetime := paceLifetime + s.block.Ledger.FinalityDelay + s.block.Ledger.BlockInterval
 	isIdle := func(_ ir.LinkID, pace *linkPace) bool { return s.block.Time.Sub(pace.Rate.AdjustedAt) > lifetime }
 	maps.DeleteFunc(s.state.Budget.Paces, isIdle)
-	maps.DeleteFunc(s.state.Budget.Limits.Paces, isIdle)
+	maps.DeleteFunc(s.state.Budget.Limits.Paces, func(id ir.LinkID, pace *limitPace) bool { return isIdle(id, &pace.linkPace) })
 }
 
 // needsEarnings reports whether path has lost the messages of f.

@@ -76,8 +76,8 @@ type Stream struct {
 type Scheduler struct {
 	// ObserveResend, if set, gets each resend. It must change no replicated state.
 	ObserveResend func(path ir.Path, payloadSize int)
-	// ObserveBacklogs, if set, gets the message counts after a block's resends. It must change no replicated state.
-	ObserveBacklogs func(counts map[LimitedBacklog]uint64)
+	// ObserveExcess, if set, gets the count of each excess after a block's resends, in any order. It must change no replicated state.
+	ObserveExcess func(owner string, link ir.LinkID, count uint64)
 
 	block *block.Context
 	state *State

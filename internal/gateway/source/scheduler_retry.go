@@ -44,9 +44,9 @@ func (s *Source) SetResendObserver(observe func(path ir.Path, payloadSize int)) 
 	s.retry.ObserveResend = observe
 }
 
-// SetBacklogObserver sets retry.Scheduler.ObserveBacklogs.
-func (s *Source) SetBacklogObserver(observe func(counts map[retry.LimitedBacklog]uint64)) {
-	s.retry.ObserveBacklogs = observe
+// SetExcessObserver sets retry.Scheduler.ObserveExcess.
+func (s *Source) SetExcessObserver(observe func(owner string, link ir.LinkID, count uint64)) {
+	s.retry.ObserveExcess = observe
 }
 
 // ListSuspectedLinks returns the links that the source avoids because of its own timeouts.
