@@ -111,6 +111,8 @@ func (l *HostLoss) inspectLedger(ctx context.Context, record *registry.Ledger) (
 		return false, nil
 	case isRetired && len(silent) > 0 && len(survivors)-len(damaged)-len(silent)+neverMovedCount >= majority:
 		return false, nil // It need not run while a majority keeps its data.
+	case isRetired && len(damaged) >= majority:
+		return false, nil // It cannot serve with the lost members either, and it cannot be restored.
 	case len(survivors) < majority:
 		return false, ir.Errorf(ir.CodeUnavailable, "ledger %s has no majority without %s", record.Name, strings.Join(lost, ", "))
 	case isRetired && len(silent) > 0:
@@ -122,6 +124,9 @@ func (l *HostLoss) inspectLedger(ctx context.Context, record *registry.Ledger) (
 			"too, name it with --also-lost", record.Name, strings.Join(silent, ", "))
 	case len(outdated) > 0:
 		return false, newUpgradeError(l.current, record.Name, outdated)
+	case len(lost)+len(damaged) >= majority && isRetired:
+		return false, ir.Errorf(ir.CodeUnavailable, "the retired ledger %s could lose its data, because it needs the disks of %s "+
+			"to recover %s", record.Name, strings.Join(lost, ", "), strings.Join(damaged, ", "))
 	case len(lost)+len(damaged) >= majority:
 		return false, ir.Errorf(ir.CodeRolledBack, "only %s may have the last final blocks of ledger %s, because %s cannot show "+
 			"an original disk", strings.Join(lost, ", "), record.Name, strings.Join(damaged, ", "))

@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,13 +56,29 @@ func RestartRolling(ctx context.Context, directory netdir.Directory, options Opt
 			groups[member] = append(groups[member], group)
 		}
 	}
+	// A retired ledger can spare its current replicas only after the others, such as a paused one, have restarted.
+	optional := l.inspectOptionalReplicas(ctx)
+	var lagging, others []registry.Process
+	for _, process := range pending {
+		if replica, isOptional := optional[process.Name]; isOptional && !replica.isCurrent {
+			lagging = append(lagging, process)
+		} else {
+			others = append(others, process)
+		}
+	}
+	pending = slices.Concat(lagging, others)
 	var restartedCount atomic.Int32
 	doneCount, totalCount := 0, len(pending)
 	for len(pending) > 0 {
 		var batch []registry.Process
 		batch, pending = splitBatch(pending, groups)
 		if err := forEach(batch, func(process registry.Process) error {
-			err := l.restartProcess(ctx, &process, groups[process.Name])
+			var err error
+			if replica, isOptional := optional[process.Name]; isOptional && !replica.canLedgerServe {
+				err = l.restartWithoutQuorum(ctx, process.Name)
+			} else {
+				err = l.restartProcess(ctx, &process, groups[process.Name])
+			}
 			if err == nil {
 				restartedCount.Add(1)
 			} else if errors.Is(err, errNotRunning) {
@@ -109,6 +126,17 @@ func splitBatch(processes []registry.Process, groups map[string][]topology.Quoru
 	return batch, remaining
 }
 
+// restartWithoutQuorum restarts a replica of a retired ledger that cannot serve, because `registry activate-rules` checks
+// its release. It returns errNotRunning if the replica does not start again.
+func (l *launcher) restartWithoutQuorum(ctx context.Context, name string) error {
+	startCtx, cancel := context.WithTimeout(ctx, min(l.Timeout, stopTimeout+partialTimeout))
+	defer cancel()
+	if _, err := l.stopAndStart(startCtx, name, true); err != nil {
+		return cmp.Or(ctx.Err(), errNotRunning)
+	}
+	return nil
+}
+
 func (l *launcher) restartProcess(ctx context.Context, process *registry.Process, groups []topology.QuorumGroup) error {
 	checkRunning := func() error {
 		state, err := l.directory.GetProcessState(process.Name)
@@ -120,9 +148,13 @@ func (l *launcher) restartProcess(ctx context.Context, process *registry.Process
 	if err := checkRunning(); err != nil {
 		return err
 	}
-	unlock, err := l.lockGroups(ctx, process.Name, groups)
-	if needsOperator(err) && len(l.Names) == 0 && !slices.Contains(l.current.Records().Processes, *process) {
-		return errNotRunning // A retired ledger that runs only in part must not end the upgrade of the others.
+	isPermanent, isOptional := needsOperator, len(l.Names) == 0 && mapRetiredReplicas(l.current)[process.Name] != nil
+	if isOptional {
+		isPermanent = func(err error) bool { return err != nil && !errors.Is(err, errRestartPending) }
+	}
+	unlock, err := l.lockGroups(ctx, process.Name, groups, isPermanent)
+	if isOptional && isPermanent(err) {
+		return cmp.Or(ctx.Err(), errNotRunning) // A retired ledger that serves only in part must not end the upgrade of the others.
 	}
 	if err != nil {
 		return err

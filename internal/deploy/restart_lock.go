@@ -189,10 +189,10 @@ func checkTolerance(name string, group topology.QuorumGroup, failures map[string
 
 // lockGroups returns once groups can spare the process called name, and keeps the rolling restarts of all hosts from
 // stopping another member until unlock is called. It waits for each other restart and for members that are slow or
-// recovering for up to Timeout, and for stopped members only for quorumTimeout. It announces nothing while it waits,
-// because another restart may repair a member.
+// recovering for up to Timeout, and after errors that satisfy isPermanent only for quorumTimeout. It announces nothing
+// while it waits, because another restart may repair a member.
 func (l *launcher) lockGroups(
-	ctx context.Context, name string, groups []topology.QuorumGroup,
+	ctx context.Context, name string, groups []topology.QuorumGroup, isPermanent func(error) bool,
 ) (unlock func(), err error) {
 	credentials, err := l.directory.LoadProcessCredentials(name)
 	if err != nil {
@@ -219,9 +219,9 @@ func (l *launcher) lockGroups(
 		if err != nil && ctx.Err() != nil {
 			return nil, lastErr // The probes of healthy members have failed too.
 		}
-		if !needsOperator(lastErr) {
+		if !isPermanent(lastErr) {
 			stoppedAt = time.Now()
-		} else if needsOperator(err) && time.Since(stoppedAt) > quorumTimeout {
+		} else if isPermanent(err) && time.Since(stoppedAt) > quorumTimeout {
 			break
 		}
 	}

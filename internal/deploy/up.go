@@ -159,9 +159,13 @@ func (l *launcher) startAll(ctx context.Context, stopped []registry.Process) (in
 	quorumCtx, cancel := context.WithTimeout(ctx, partialTimeout)
 	defer cancel()
 	var doneCount, waitingCount atomic.Int32
-	ledgers := netdir.MapReplicasToLedgers(l.current)
+	ledgers, optional := netdir.MapReplicasToLedgers(l.current), l.inspectOptionalReplicas(ctx)
 	err := forEach(l.processes, func(process registry.Process) error {
 		defer func() { l.OnProgress(int(doneCount.Add(1)), len(l.processes)) }()
+		// Of a retired ledger, only a replica that has just started and can catch up is worth a wait.
+		if replica, isOptional := optional[process.Name]; isOptional && (!replica.canLedgerServe || !slices.Contains(stopped, process)) {
+			return nil
+		}
 		stored, _ := runningChecks.Load(process.Name)
 		checkRunning := func() error { return cmp.Or(stored.(func() error)(), l.checkCertificate(process.Name)) }
 		ledger := ledgers[process.Name]

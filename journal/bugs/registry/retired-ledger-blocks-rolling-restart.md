@@ -1,0 +1,21 @@
+# A retired ledger that could not serve failed commands that did not name it
+
+**Found by** a model tester (the operator's tools). It was a regression of the [fix that upgrades retired replicas](upgrade-stops-retired-replicas.md).
+
+**Symptom.** A ledger lost 3 of 4 disks and was retired, and its replicas kept running. `restart --rolling` failed after its whole timeout, `up` waited 10 to 14 s,
+and `host replace` advised a restore. One paused replica of an intact retired ledger failed the first two as well.
+
+**Cause.** The commands knew two states of a retired ledger, serving and stopped. Replicas that run and never become ready were waited for like those of an active ledger.
+
+**Fix.** A command without names asks each retired ledger once whether a majority is current.
+
+| Command | If it is not | If it is |
+|---|---|---|
+| `up` | Waits for none of its replicas | Waits only for those that it has started |
+| `restart --rolling` | Restarts them without a quorum check or a wait, because `activate-rules` checks their release | Restarts the replicas that are not current first, which resumes a paused one. Skips one that its group has needed for 3 s, as for a paused member on another host |
+
+`host replace` ignores a retired ledger of which a majority has no original disk. It still refuses to discard a disk with which that ledger could recover, and then asks for no restore of it.
+
+**Tests.** `TestRetiredLedgerWithLostDisksFailsNoUpOrRollingRestart`, `TestPausedReplicaOfARetiredLedgerFailsNoUpOrRollingRestart` and `TestRetiredLedgerWithLostDisksFailsNoHostReplacement`.
+
+**Cost.** A replica that does not answer costs one probe timeout of 2 s in `restart --rolling`, and two in `up`.

@@ -1,0 +1,78 @@
+//go:build long
+
+package operator_test
+
+import (
+	"os"
+	"testing"
+
+	"github.com/fallowmere/hopgate/internal/deploy"
+	"github.com/fallowmere/hopgate/internal/testnet"
+)
+
+// requireUpAndRollingRestart runs both commands without names, and checks that they ignore the state of the retired b.
+func requireUpAndRollingRestart(t *testing.T, network *testnet.Network) {
+	t.Helper()
+	if result := testnet.RunJSON[deploy.UpResult](network, "up")[0]; result.Waiting > 0 {
+		t.Fatalf("the result of up is %+v, expected no waiting replica", result)
+	}
+	previousPIDs := map[string]int{}
+	for _, name := range append(listReplicas("a"), listReplicas("b")...) {
+		previousPIDs[name] = network.GetPID(name)
+	}
+	network.MustRun("restart", "--rolling")
+	for name, previousPID := range previousPIDs {
+		if pid := network.GetPID(name); pid == previousPID {
+			t.Errorf("%s still has PID %d, expected a restart", name, pid)
+		}
+	}
+}
+
+func TestRetiredLedgerWithLostDisksFailsNoUpOrRollingRestart(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Options{Topology: pairTopology})
+	network.MustRun("ledger", "retire", "b")
+	network.MustRun("down", "b")
+	wipeReplicas(network, "b-r1", "b-r2", "b-r3")
+	network.MustRun("up", "b")
+	requireUpAndRollingRestart(t, network)
+}
+
+func TestPausedReplicaOfARetiredLedgerFailsNoUpOrRollingRestart(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Options{Topology: pairTopology})
+	network.MustRun("ledger", "retire", "b")
+	network.PauseProcesses("b-r4")
+	requireUpAndRollingRestart(t, network)
+}
+
+func TestRetiredLedgerWithLostDisksFailsNoHostReplacement(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t)
+	d.MustRun("ledger", "retire", "b")
+	d.runOnHosts("down", "b")
+	current := d.LoadRegistry()
+	for _, name := range []string{"b-r1", "b-r2", "b-r3"} {
+		d.RequireNoError(os.RemoveAll(d.hosts[current.GetProcess(name).Host].Directory.GetDataDirectory(name)))
+	}
+	d.startHostsConcurrently("b")
+	old := current.GetProcess("b-r4").Host
+	d.hosts[old].MustRun("down", "--host", old)
+	delete(d.hosts, old)
+	d.MustRun("host", "replace", old, "spare", "--address", "127.0.0.1")
+}
+
+func TestPausedReplicaOfARetiredLedgerFailsNoRollingRestartOnAnotherHost(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t)
+	d.MustRun("ledger", "retire", "b")
+	current := d.LoadRegistry()
+	pausedHost, host := d.hosts[current.GetProcess("b-r4").Host], d.hosts[current.GetProcess("b-r1").Host]
+	pausedHost.PauseProcesses("b-r4")
+	defer pausedHost.ResumeProcesses("b-r4")
+	previousPID := host.GetPID("b-r1")
+	host.MustRun("restart", "--rolling")
+	if pid := host.GetPID("b-r1"); pid != previousPID {
+		t.Fatalf("the PID of b-r1 is %d, expected %d, because its ledger has no quorum without it", pid, previousPID)
+	}
+}
