@@ -33,8 +33,9 @@ type HopReport struct {
 // manifest, at revision 0 or later. The proof's revisions must agree with those that trusted has,
 // and later ones yield Report.Warnings. Every error is an *ir.Error.
 //
-// It accepts the proof of any message, except an id_conflict with a digest: another message with that
-// ID may have executed. VerifyMessageProof also checks which message the proof is of.
+// It accepts the proof of any message, except an id_conflict: another message with that ID may have executed.
+// VerifyMessageProof also checks which message the proof is of, and accepts an id_conflict that has
+// Expectation.Digest or, with Expectation.AllowsUnbound, no digest.
 func VerifyProof(trusted *registry.Registry, protocols protocol.Set, proof *ir.Proof) (*Report, error) {
 	return VerifyMessageProof(trusted, protocols, proof, Expectation{})
 }

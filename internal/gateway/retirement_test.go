@@ -8,12 +8,18 @@ import (
 
 	"github.com/fallowmere/hopgate/apps/inbox"
 	"github.com/fallowmere/hopgate/internal/inspect"
+	"github.com/fallowmere/hopgate/internal/knownissue"
+	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
 
 func (f *fixture) setPhaseOfHub(phase registry.Phase) {
 	f.t.Helper()
+	f.Revise(f.listPhaseChangesOfHub(phase))
+}
+
+func (f *fixture) listPhaseChangesOfHub(phase registry.Phase) registry.Records {
 	changes := registry.Records{PhaseChange: &registry.PhaseChange{Ledger: hub, Phase: phase}}
 	for _, profile := range f.Registry.GetOutbound(hub) {
 		if link := *profile.Link; phase == registry.PhaseRetired {
@@ -21,7 +27,7 @@ func (f *fixture) setPhaseOfHub(phase registry.Phase) {
 			changes.Links = append(changes.Links, link)
 		}
 	}
-	f.Revise(changes)
+	return changes
 }
 
 func TestDrainingLedgerSettlesSavedMessagesAndTakesNoNewOnes(t *testing.T) {
@@ -120,16 +126,62 @@ func TestRetiredLedgerTakesOnlyTheCallsOfQueueConsumers(t *testing.T) {
 			f.Settle(ir.Minute)
 			f.setPhaseOfHub(registry.PhaseRetired)
 			var results []ir.OperationResult
-			// A leader of 54749450 admits the transaction under rules version 4.
-			f.hub.Include(f.signHubCalls(
-				&ir.Call{Application: "script", Input: []byte("set:key")},
-				&ir.Call{Application: "inbox", Input: inbox.EncodeCommit(1)},
-			), func(response ir.Response) { results = response.Results })
+			transaction, saveResults := f.signCallAndCommit(), func(response ir.Response) { results = response.Results }
+			if rulesVersion == 4 {
+				f.hub.Include(transaction, saveResults) // A leader of 54749450 admits it.
+			} else {
+				expectCode(t, f.hub.Submit(transaction, saveResults), "")
+			}
 			f.hub.WaitForResponses()
 			expectCode(t, results[0].Err, expected)
 			expectCode(t, results[1].Err, "")
 		})
 	}
+}
+
+func TestKnownIssueRetiredLedgerRefusesACommitWithAnotherCall(t *testing.T) {
+	f := newFixtureWithRules(t, 4)
+	f.alpha.Send(1, &ir.Send{Destination: hub, Application: inbox.Name})
+	f.Settle(ir.Minute)
+	f.setPhaseOfHub(registry.PhaseRetired)
+	err := f.hub.Submit(f.signCallAndCommit(), nil)
+	knownissue.Expect(t, err != nil && err.Code == ir.CodeUnknownLedger, "a commit of the inbox fails with the other call of its transaction")
+}
+
+func TestKnownIssueWaitingLeaderMissesARetirementAfterLargeRevisions(t *testing.T) {
+	t.Parallel()
+	awaitsHub := func(descriptionSize int) bool {
+		f := newSeededFixture(t, 1)
+		witness := f.GetLedger("beta")
+		f.alpha.IsDown = true
+		for range 2 {
+			signed, err := f.Registry.SignRevision(strings.Repeat("x", descriptionSize), registry.Records{}, f.GetOperatorKeys())
+			expectEqual(t, "the signing error", err, nil)
+			f.Registry, err = f.Registry.Apply(signed)
+			expectEqual(t, "the revision's error", err, nil)
+			for _, ledger := range f.Ledgers {
+				if !ledger.IsDown {
+					expectCode(t, ledger.Submit((&ir.RevisionTransaction{Revision: signed}).Encode(), nil), "")
+				}
+			}
+			f.Run(5 * ir.Second)
+		}
+		changes := f.listPhaseChangesOfHub(registry.PhaseRetired)
+		expectCode(t, witness.Submit(f.SignRevision(changes).Encode(), nil), "")
+		f.Run(5 * ir.Second)
+		for range 3 {
+			f.alpha.PreviewRevisions(witness.AnswerWitnessQuery(f.alpha.EncodeWitnessQuery()))
+		}
+		return slices.ContainsFunc(f.alpha.ListWitnesses(), func(listed statemachine.Witness) bool { return listed.Ledger == hub })
+	}
+	expectEqual(t, "alpha awaits the retired hub after small revisions", awaitsHub(10), false)
+	knownissue.Expect(t, awaitsHub(600<<10), "a leader awaits a witness whose retirement follows over 1 MiB of revisions that it lacks")
+}
+
+// signCallAndCommit returns a transaction with a call of an application without cursors, and a commit of the inbox.
+func (f *fixture) signCallAndCommit() []byte {
+	return f.signHubCalls(
+		&ir.Call{Application: "script", Input: []byte("set:key")}, &ir.Call{Application: "inbox", Input: inbox.EncodeCommit(1)})
 }
 
 func (f *fixture) signHubCalls(calls ...ir.Operation) []byte {

@@ -38,6 +38,12 @@ func (n *pair) deliverWithoutCertificates(sends ir.Transaction) {
 // beta is alpha's other witness. outageTime is after the last block of disks.
 func rollBackWithSilentGamma(t *testing.T) (n *pair, disks backup, outageTime ir.Time) {
 	t.Helper()
+	return rollBackAfterDelivery(t, (*pair).deliverWithoutCertificates)
+}
+
+// rollBackAfterDelivery is rollBackWithSilentGamma with deliver, which brings gamma a send and stops the relayers.
+func rollBackAfterDelivery(t *testing.T, deliver func(*pair, ir.Transaction)) (n *pair, disks backup, outageTime ir.Time) {
+	t.Helper()
 	n = startTopology(t, `
 ledgers:
   - {name: alpha, replicas: 4, finality_delay_ms: 200}
@@ -49,7 +55,7 @@ links: [{between: [alpha, beta], protocol: light_client}, {between: [alpha, gamm
 	n.World.Filter = dropCheckpoints
 	disks, outageTime = n.backUpAlpha(), n.getOverview(alpha).Time.Add(ir.Second)
 	send := n.SignOperations(alpha, &ir.Send{Destination: gamma, Application: inbox.Name})
-	n.deliverWithoutCertificates(send)
+	deliver(n, send)
 	n.powerOff(slices.Concat(n.listReplicas(alpha), n.listReplicas(gamma)))
 	n.World.RunFor(5 * time.Second) // The operator puts the old disks back.
 	return n, disks, outageTime
@@ -89,6 +95,32 @@ func TestDismissalOfAStopKeepsTheLaterEvidenceOfAnotherWitness(t *testing.T) {
 	n.waitUntil("the stop ends", func() bool { return !n.isAlphaStopped() })
 	n.startAll(n.listReplicas(gamma))
 	n.waitUntil("alpha stops", n.isAlphaStopped)
+	n.requireStop()
+}
+
+func TestNoDismissalEndsTheStopByTheCertificateOfAnotherWitness(t *testing.T) {
+	t.Parallel()
+	n, disks, outageTime := rollBackAfterDelivery(t, func(n *pair, send ir.Transaction) {
+		n.waitForVerdict(n.submitTransaction(alpha, send).Results[0].Sent[0])
+		n.powerOff(n.listRelayers())
+	})
+	n.restartFrom(disks)
+	n.waitUntil("alpha waits", n.isAlphaWaiting)
+	n.skipWitness(alpha, gamma)
+	n.forgeDeliveryAt(outageTime)
+	n.waitUntil("alpha stops", n.isAlphaStopped)
+	n.skipAlphaWitnesses(beta)
+	n.waitUntil("the stop ends", func() bool { return !n.isAlphaStopped() })
+
+	n.startAll(n.listReplicas(gamma))
+	n.waitUntil("alpha stops", n.isAlphaStopped)
+	n.World.RunFor(10 * time.Second)
+	for _, name := range n.listReplicas(alpha) {
+		n.World.Post(name, func() { n.GetReplica(name).SkipWitnesses([]ir.LedgerID{beta, gamma}) })
+	}
+	if n.World.RunUntil(func() bool { return !n.isAlphaStopped() }, 10*time.Second) {
+		t.Fatal("alpha serves after the skip of both witnesses, expected the certificate at gamma to keep it stopped")
+	}
 	n.requireStop()
 }
 

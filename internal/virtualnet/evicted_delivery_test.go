@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/ledger/witness"
 )
 
@@ -61,4 +62,10 @@ func TestBatchesAfterShorterPausesDoNotEvictALostBatch(t *testing.T) {
 	if !detectsRollbackAfterBatches(t, 4, 130*time.Second) {
 		t.Error("alpha serves after 4 later batches with long pauses, expected a stop")
 	}
+}
+
+func TestKnownIssueLaterBatchesEvictALostBatchWithoutACertificate(t *testing.T) {
+	t.Parallel()
+	knownissue.Expect(t, !detectsRollbackAfterBatches(t, 12, 130*time.Second),
+		"a rolled-back ledger keeps serving, because its skipped witness has evicted the lost batch")
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/apps/inbox"
+	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol/optimistic"
 )
@@ -45,6 +46,18 @@ func TestLostBatchOfALightClientThatArrivesAfterAMinuteStopsTheLedger(t *testing
 	if !stopsAfterVeryLateBatch(t, "light_client") {
 		t.Fatal("alpha serves, expected the evidence of the lost batch to stop it")
 	}
+}
+
+func TestKnownIssueLateLostBatchWithoutACertificateStopsNoLedger(t *testing.T) {
+	t.Parallel()
+	n, delayed := rollBackWithDelayedBatch(t, "light_client")
+	delayed.Certificate = nil
+	n.startAll(n.listRelayers())
+	n.World.RunFor(10 * time.Minute)
+	n.requireCode("", beta, delayed)
+	n.submitTransaction(alpha, n.signSend(alpha, "other"))
+	knownissue.Expect(t, !n.World.RunUntil(n.isAlphaStopped, time.Minute),
+		"a ledger serves although its neighbour has accepted a batch of a lost block long after the restart")
 }
 
 func TestFalseCertificateInAForgedBatchStopsNoLedger(t *testing.T) {

@@ -20,4 +20,5 @@ That query is decoded apart from the calls, whose errors are part of a block. A 
 
 **Earlier rules.** `activate-rules` skips retired ledgers, so one that 54749450 had retired took calls for good. Its leader now refuses them at admission, which changes no block.
 That had been rejected because it would refuse repeats too. But the leader knows the producer's last sequence, so a repeat is still admitted and gets its stored response
-(`TestLedgerRetiredUnderRulesVersion4AdmitsOnlyRepeatsAndTheCallsOfQueueConsumers`). The cost is that a new transaction with such a call is refused as a whole, also if it commits an inbox.
+(`TestLedgerRetiredUnderRulesVersion4AdmitsOnlyRepeatsAndTheCallsOfQueueConsumers`). The cost is that a new transaction with such a call is refused as a whole, also if it commits an inbox
+(`TestKnownIssueRetiredLedgerRefusesACommitWithAnotherCall`). Admission cannot fail one operation, and admitting the transaction would run the other call.

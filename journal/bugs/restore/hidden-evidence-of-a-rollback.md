@@ -63,4 +63,5 @@ The tests of forged batches are unchanged. Those of dismissals and of the lists'
 **Cost.** Those bytes, one encoding of a certificate per batch on each replica, and up to 9 certificates per link in the state. The effect on the peak was not measured.
 
 **Left.** A batch without a certificate has the earlier bounds: below rules version 5, or if the sender of an optimistic batch has certified nothing for its relayer by the time of the delivery.
-That is the limit on volume snapshots in the README.
+`TestKnownIssueLateLostBatchWithoutACertificateStopsNoLedger` and `TestKnownIssueLaterBatchesEvictALostBatchWithoutACertificate` show them.
+`TestNoDismissalEndsTheStopByTheCertificateOfAnotherWitness` has a dismissal with the current relayer.

@@ -18,4 +18,4 @@ but they are uncertified, so one relayer could then stop an intact ledger. A fix
 Withholding batches until the witness has answered would close the link in exactly the partition for which the operator skips it.
 
 **Tests.** `TestBatchesAfterShorterPausesDoNotEvictALostBatch` has the first workload, and fails without the classes.
-`TestKnownIssueLaterBatchesEvictALostBatch` now pauses for 130 s instead of 5 s. Its control with 4 batches requires the stop.
+`TestKnownIssueLaterBatchesEvictALostBatchWithoutACertificate` now pauses for 130 s instead of 5 s. Its control with 4 batches requires the stop.

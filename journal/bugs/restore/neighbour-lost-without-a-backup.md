@@ -32,3 +32,7 @@ The command resolves retired names. A restore that times out names the witness.
 **Tests.** `TestRestoreEndsWhenTheAwaitedWitnessIsRetired` and `TestRetiredWitnessCanBeSkipped`.
 
 **Left.** A skip applies to one leader, as the manual says, and a restore can hold another election. The operator then repeats it.
+
+An answer ends after 1 MiB of revisions, and the leader asks for those after its installed one. So it never previews a retirement beyond that size
+(`TestKnownIssueWaitingLeaderMissesARetirementAfterLargeRevisions`), and needs the skip. Asking for those after the previewed revision was argued and not built:
+an answer does not name its query, so one in flight at the end of the comparison would confirm a ledger that lacks revisions.

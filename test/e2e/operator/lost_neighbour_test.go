@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/fallowmere/hopgate/internal/testnet"
 )
 
@@ -95,4 +97,24 @@ func TestLedgerThatReturnsAfterARestoreWithoutItsBackupReusesNoID(t *testing.T) 
 		output := network.MustRun("send", "--from", source, "--to", "b", "--payload", "y", "--wait")
 		testnet.RequireSubstrings(t, output, source+"/b/inbox/10000000000001")
 	}
+}
+
+func TestEveryLedgerIsLostOnSeveralHostsAndOneHasNoBackup(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t)
+	restore := []string{"ledger", "restore", "a", "b", "--from", takeBackup(t, d.Network, "a")}
+	d.runOnHosts("down", "a", "b")
+	for _, name := range append(listReplicas("a"), listReplicas("b")...) {
+		d.getHost(name).WipeReplica(name)
+	}
+	testnet.RequireSubstrings(t, d.MustRun(restore...), "The restore is signed and NOT finished")
+	var commands errgroup.Group
+	for name, host := range d.hosts {
+		d.installBundle(name)
+		commands.Go(host.NewCommand(t.Context(), restore...).Run)
+	}
+	d.RequireNoError(commands.Wait())
+	testnet.RequireSubstrings(t, d.MustRun(restore...), "a serves again")
+	d.MustRun("ledger", "retire", "b", "--force", "--abandon-loans", "--drain-timeout", "0s")
+	d.runOnHosts("up")
 }
