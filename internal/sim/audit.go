@@ -31,10 +31,25 @@ func (a *auditLog) addInput(stream ir.Stream, record func(*audit.Auditor)) {
 }
 
 // addBlock numbers the blocks anew, so that those after a rollback follow the lost ones.
-func (a *auditLog) addBlock(l *ledgerState, events event.Block) {
+func (a *auditLog) addBlock(l *ledgerState, block *blockRecord) {
 	l.auditedBlockCount++
+	events := block.events
 	events.Index = l.auditedBlockCount
-	a.addInput(ir.Stream{}, func(auditor *audit.Auditor) { auditor.RecordBlock(l.id, &events) })
+	a.addInput(ir.Stream{}, func(auditor *audit.Auditor) {
+		audited := events
+		if block.isLost {
+			audited.Events = slices.DeleteFunc(slices.Clone(events.Events), l.isSupersededFailure)
+		}
+		auditor.RecordBlock(l.id, &audited)
+	})
+}
+
+// isSupersededFailure reports whether e, of a lost block, fails a message that l has executed since, as checkRepeat
+// allowed. The audit keeps only the first decision of an ID, and must order the channel's later messages after that execution.
+func (l *ledgerState) isSupersededFailure(e event.Event) bool {
+	last := l.decisions[e.ID]
+	return e.Kind == event.Decided && !e.Verdict.IsExecuted() &&
+		last.verdict.IsExecuted() && !last.block.isLost && last.message.isDecidedTwice
 }
 
 func (a *auditLog) isAffected(stream ir.Stream) bool {

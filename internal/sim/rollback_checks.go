@@ -51,13 +51,18 @@ func (s *simulation) isExplainedByRollback(l *ledgerState, e *event.Event) bool 
 	return e.Kind == event.Forwarded && r.hasHappened(l) && r.lostForwards[attemptKey{e.ID, e.Attempt.Number}]
 }
 
-func (r *rollback) recordWitnessed(transactions [][]byte) {
+// recordWitnessed omits a checkpoint whose keys were revoked or had ended on arrival, because no witness retains it.
+func (r *rollback) recordWitnessed(transactions, responses [][]byte) {
 	if r == nil || r.time != 0 {
 		return
 	}
-	for _, encoded := range transactions {
+	for index, encoded := range transactions {
 		decoded, _ := ir.DecodeTransaction(encoded)
-		if certified, ok := decoded.(*ir.CheckpointTransaction); ok && certified.Checkpoint.Ledger == r.ledger.id {
+		certified, ok := decoded.(*ir.CheckpointTransaction)
+		if !ok || certified.Checkpoint.Ledger != r.ledger.id {
+			continue
+		}
+		if response, _ := ir.DecodeResponse(responses[index]); response.Err == nil || response.Err.Code != ir.CodeInactiveProfile {
 			r.witnessed = append(r.witnessed, certified)
 		}
 	}

@@ -1,6 +1,11 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/fallowmere/hopgate/event"
+	"github.com/fallowmere/hopgate/ir"
+)
 
 func TestRestoreMayTruncateOnlyUnservedBlocks(t *testing.T) {
 	for name, block := range map[string]*blockRecord{
@@ -17,6 +22,44 @@ func TestRestoreMayTruncateOnlyUnservedBlocks(t *testing.T) {
 				t.Errorf("mayTruncate is %t for a block %s with servedHeight %d, expected %t",
 					actual, name, servedHeight, expected)
 			}
+		}
+	}
+}
+
+func TestCheckpointOfInactiveKeysIsNotWitnessed(t *testing.T) {
+	certified := &ir.CheckpointTransaction{Checkpoint: ir.Checkpoint{Ledger: 1, Height: 558}, Certificate: ir.Quorum{Epoch: 4}}
+	for code, expected := range map[ir.Code]bool{"": true, ir.CodeDuplicateBatch: true, ir.CodeInactiveProfile: false} {
+		var response []byte
+		if code != "" {
+			response = (&ir.Response{Err: ir.Errorf(code, "refused")}).Encode()
+		}
+		r := &rollback{ledger: &ledgerState{id: 1}}
+		r.recordWitnessed([][]byte{certified.Encode()}, [][]byte{response})
+		if actual := r.isWitnessed(552); actual != expected {
+			t.Errorf("isWitnessed is %t after a response with the code %q, expected %t", actual, code, expected)
+		}
+	}
+}
+
+func TestOnlyAnAllowedExecutionSupersedesALostFailure(t *testing.T) {
+	allowed, kept := &messageRecord{isDecidedTwice: true}, &blockRecord{}
+	failure, execution := event.Event{Kind: event.Decided, Verdict: ir.VerdictCancelled}, decision{allowed, ir.VerdictExecuted, kept}
+	for name, test := range map[string]struct {
+		lost     event.Event
+		last     decision
+		expected bool
+	}{
+		"an allowed execution":          {failure, execution, true},
+		"a forbidden execution":         {failure, decision{&messageRecord{}, ir.VerdictExecuted, kept}, false},
+		"an execution that is lost":     {failure, decision{allowed, ir.VerdictExecuted, &blockRecord{isLost: true}}, false},
+		"a second failure":              {failure, decision{allowed, ir.VerdictExpired, kept}, false},
+		"a second execution":            {event.Event{Kind: event.Decided, Verdict: ir.VerdictExecuted}, execution, false},
+		"an event of another kind":      {event.Event{Kind: event.Refused}, execution, false},
+		"an ID that is not decided yet": {failure, decision{}, false},
+	} {
+		l := &ledgerState{decisions: map[ir.MessageID]decision{test.lost.ID: test.last}}
+		if actual := l.isSupersededFailure(test.lost); actual != test.expected {
+			t.Errorf("isSupersededFailure is %t for %s, expected %t", actual, name, test.expected)
 		}
 	}
 }

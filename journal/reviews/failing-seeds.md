@@ -37,3 +37,24 @@ The checker took its last block for one of a ledger in service, only because it 
 The checker's bounds now last while a survivor still leads in its earlier term. Such blocks must still be dropped by the restore, and must not be served. With only that change the seed passes, and counts `unproven_repeat_dropped`.
 
 Seed 11760 of 7c754050 failed `slow_settlement` like seed 7944, with a full outbox and a full `early_bytes`. That is [open](../bugs/retry/channel-between-two-full-quotas.md).
+
+## A checkpoint that its witness refused
+
+Seed 20824 of 6bfbaf52 failed `rollback` and `wrong_execution`: "a has decided the ID b/a/lending/3 again". All five replicas of `a` returned to volume snapshots and lost heights 552 to 574.
+Its only witness had the checkpoint of height 558 in a final block, but had refused it with `inactive_profile`, because the revocation of its keys had arrived first. It retained height 548, and no batch or claim of a lost block.
+So `a` served, as it may after a rollback that [no witness can show](../../docs/operate/restore.md#the-witnesses). A witness that retained such checkpoints would let a thief of revoked keys keep a restarted ledger waiting.
+
+The checker counted every checkpoint in a block as evidence, whatever the response, although it counted only accepted deliveries. It now omits those that were refused for inactive keys.
+One that was accepted before its revocation still counts, and so does one that was refused for any other reason. With only that change the seed passes, and counts `decided_again_without_evidence`.
+Test: `TestCheckpointOfInactiveKeysIsNotWitnessed`.
+
+## Successors of a message that was decided again
+
+Seed 16216 of f06f7ae4 failed `executed_after_failure` and `executed_out_of_order` for b/d/inbox/147. A lost block of `d` had cancelled its predecessor, 146. The operator then skipped both silent witnesses although `d` had old disks.
+`d` executed 146, 147 and five more messages of that channel in their order, in one block. The second decision of 146 is the documented effect of such a skip, and its source still reports it as cancelled.
+
+The audit keeps only the first decision of an ID, so it missed that execution and blamed 147, which has no event in a lost block. The handlers' record had no violation.
+An exemption for the successors would have left their order unchecked by the audit. Instead it now gets the execution in place of the lost failure, if the checker has allowed that repeat and its block is not lost too.
+With only that change the seed passes. Test: `TestOnlyAnAllowedExecutionSupersedesALostFailure`.
+
+Neither failure is a bug of the product or new: both parts of the checker were the same at 4201d2d8. The first 300 seeds with a rollback have the same coverage with and without the two changes, every count of an exemption included.
