@@ -145,6 +145,9 @@ func (l *launcher) startAll(ctx context.Context, stopped []registry.Process) (in
 		} else {
 			err = l.waitUntilListening(ctx, process.Name, checkRunning)
 		}
+		if startErr := err; err != nil && len(l.Names) == 0 && mapRetiredReplicas(l.current)[process.Name] != nil {
+			checkRunning, err = func() error { return startErr }, nil // It counts only if its ledger can serve.
+		}
 		runningChecks.Store(process.Name, checkRunning)
 		return err
 	}); err != nil {

@@ -11,7 +11,7 @@ and `host replace` advised a restore. One paused replica of an intact retired le
 
 | Command | If it is not | If it is |
 |---|---|---|
-| `up` | Waits for none of its replicas | Waits only for those that it has started |
+| `up` | Waits for none of its replicas, and ignores a failed start | Waits only for those that it has started |
 | `restart --rolling` | Restarts them without a quorum check or a wait, because `activate-rules` checks their release | Restarts the replicas that are not current first, which resumes a paused one. Skips one that its group has needed for 3 s, as for a paused member on another host |
 
 `host replace` ignores a retired ledger of which a majority has no original disk. It still refuses to discard a disk with which that ledger could recover, and then asks for no restore of it.

@@ -6,7 +6,7 @@
 
 **Cause.** An offline restore must name every ledger, `--from` needed a file for each named one, and only a running sequencer can retire `c`.
 
-**Fix.** A restore that names every ledger accepts missing files. Its revision is the one of any offline restore, so `c` gets a new incarnation too, and reuses no ID if it returns.
+**Fix.** A restore that names every ledger accepts missing files of ledgers that do not serve. Its revision is the one of any offline restore, so `c` gets a new incarnation too, and reuses no ID if it returns.
 The command starts only the ledgers with a file, and skips `c` as their witness while it has no leader. That skip is safe because each of them starts a new incarnation.
 The output names `c`. A forgotten file loses nothing: `ledger restore c --from FILE` follows.
 
@@ -16,6 +16,6 @@ The output names `c`. A forgotten file loses nothing: `ledger restore c --from F
 | Move the sequencer in the offline revision | Not needed: `registry move-sequencer` works once the others serve, and it has the fences that an offline move would lack |
 | Let `ledger restore a b --from` continue an offline revision | Two commands, and a second meaning of a valid permit |
 
-**Tests.** `TestEveryLedgerIsLostAndTheSequencerHasNoBackup` and `TestLedgerThatReturnsAfterARestoreWithoutItsBackupReusesNoID`.
+**Tests.** `TestEveryLedgerIsLostAndTheSequencerHasNoBackup`, `TestEveryLedgerIsLostOnSeveralHostsAndOneHasNoBackup` and `TestLedgerThatReturnsAfterARestoreWithoutItsBackupReusesNoID`.
 
 **Cost.** As in any offline restore, the directory must have the newest revisions. The backups that are given check that, and the missing one cannot.

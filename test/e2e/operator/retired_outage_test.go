@@ -4,6 +4,7 @@ package operator_test
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/fallowmere/hopgate/internal/deploy"
@@ -36,6 +37,18 @@ func TestRetiredLedgerWithLostDisksFailsNoUpOrRollingRestart(t *testing.T) {
 	wipeReplicas(network, "b-r1", "b-r2", "b-r3")
 	network.MustRun("up", "b")
 	requireUpAndRollingRestart(t, network)
+
+	// Without its keys, b-r1 exits before it listens.
+	paths, err := filepath.Glob(filepath.Join(network.Directory.GetProcessDirectory("b-r1"), "*"))
+	network.RequireNoError(err)
+	network.MustRun("down", "b-r1")
+	for _, path := range paths {
+		if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() {
+			network.RequireNoError(os.Truncate(path, 0))
+		}
+	}
+	requireFailure(t, network.Run("up", "b-r1"), "b-r1 stopped")
+	network.MustRun("up")
 }
 
 func TestPausedReplicaOfARetiredLedgerFailsNoUpOrRollingRestart(t *testing.T) {
