@@ -1,6 +1,7 @@
 package node
 
 import (
+	"crypto/sha256"
 	"errors"
 	"os"
 	"path/filepath"
@@ -38,6 +39,17 @@ func TestSavedTimeCountsOnlyIntactAndWithinOneBoot(t *testing.T) {
 	bounds := saved.getBounds(bootTime{id: "first", elapsed: 65 * time.Second})
 	if bounds == nil || *bounds != expected {
 		t.Errorf("bounds after 5 s are %v, expected %v", bounds, expected)
+	}
+}
+
+func TestSavedTimeOfAnEarlierReleaseHasNoSteps(t *testing.T) {
+	saved := savedTime{at: bootTime{id: "first"}, bounds: clock.TimeBounds{Low: time.Hour, High: time.Hour}, isSynchronized: true}
+	encoded := saved.encode()
+	fields := encoded[:len(encoded)-sha256.Size-len(listStepFields(&saved.bounds.Steps))] // Each zero takes one byte.
+	fields[0] = synchronizedTimeVersion
+	checksum := sha256.Sum256(fields)
+	if decoded, err := decodeSavedTime(append(fields, checksum[:]...)); err != nil || decoded != saved {
+		t.Fatalf("decoded %v with error %v, expected %v", decoded, err, saved)
 	}
 }
 

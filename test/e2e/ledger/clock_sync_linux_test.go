@@ -37,7 +37,7 @@ func simulateReboot(t *testing.T, network *testnet.Network, version byte) {
 		encoded, err := os.ReadFile(path)
 		requireNoError(t, err)
 		fields := bytes.Replace(encoded[:len(encoded)-sha256.Size], bootID, bytes.Repeat([]byte("0"), len(bootID)), 1)
-		fields[0] = version
+		fields[0] = fields[0]&^3 | version // The higher bits are flags.
 		checksum := sha256.Sum256(fields)
 		requireNoError(t, os.WriteFile(path, append(fields, checksum[:]...), 0o600))
 	}
