@@ -56,3 +56,5 @@ Second readings of designs, code, promises and changed tests.
 - [Records of clients' requests after the fixes of rules version 5](record-check-rules-5.md)
 - [Review of the tests that changed with the work on small machines](changed-tests-small-machines.md)
 - [Final check of the promises under overload](promise-check-small-machines.md)
+- [Known bugs of 54749450 that had no test](bugs-without-a-test.md)
+- [The remedies of `health` for hangs and lockouts](remedies-of-hangs.md)

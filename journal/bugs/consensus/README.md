@@ -16,7 +16,7 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [A poll proved entries that no majority had written](poll-proves-unwritten-entries.md) | `TestPollProvesNoEntryThatAMajorityHasNotWritten` |
 | [A slow follower made a healthy leader hand over](proof-barrier-deposes-healthy-leader.md) | `TestLeaderThatWaitsForABarrierDoesNotHandOver` |
 | [Any reader could keep the event loop busy with queries](query-holds-event-loop.md) | `TestLongQueryLeavesTheActorToBlocksAndShortQueries` |
-| [The queued appends of a former leader delay the election (open)](queued-appends-delay-election.md) | `TestKnownIssueQueuedAppendsOfAFormerLeaderDelayTheElection` |
+| [The queued appends of a former leader delay the election (open)](queued-appends-delay-election.md) |  |
 | [A leader sent a probed follower 1 MiB for every read](repeated-probes-flood-a-follower.md) | `TestReadsDoNotRepeatTheEntriesOfAnUnansweredProbe` |
 | [One slow disk in a bare majority prevented every election](slow-fsync-prevents-election.md) | `TestMajorityWithSlowDisksElectsALeader` |
 | [A snapshot filled a slow link with duplicates](snapshot-retransmission-collapse.md) | `TestSnapshotOverSlowLinkRepeatsFewChunks` |

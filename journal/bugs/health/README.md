@@ -60,3 +60,4 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [`health` blamed the relayers for an extended window if the link delivered](extended-window-of-a-busy-link.md) | `TestDiagnose` |
 | [A full link was reported as a partition](full-link-is-reported-as-a-partition.md) | `TestFullLinkIsNotReportedAsAPartition` |
 | [After one false claim, `health` called every challenged claim false](old-false-claim-accuses-a-proposer.md) | `TestDiagnose` |
+| [`health` gave a new ledger two wrong remedies](new-ledger-has-wrong-remedies.md) | `TestNewLedgerIsNotReportedAsUnrecoverable` |

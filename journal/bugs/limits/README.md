@@ -4,7 +4,7 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 
 | Report | Test |
 |---|---|
-| [One batch passes a link's rate limit as a whole](batch-exceeds-link-rate-limit.md) | `TestKnownIssueOneBatchExceedsTheRateLimitOfItsLink` |
+| [One batch passes a link's rate limit as a whole](batch-exceeds-link-rate-limit.md) | `TestNoBatchExceedsTheRateLimitOfItsLink` |
 | [A source did not know what its destination had dropped](early-quota-overflow-never-recovers.md) | `TestOrderedLoadRecoversFromAnOverflowOfTheEarlyQuota` |
 | [A fan-out exceeded the rate limit by its size](fan-out-bypasses-rate-limit.md) | `TestFanOutIsChargedToTheRateLimitInFull` |
 | [Enough heavy clients got a light one refused](heavy-clients-refuse-a-light-one.md) | `TestEveryClientKeepsItsMinimumShare` |
@@ -34,3 +34,4 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [A limit outlasted the slow period that had started it](limit-outlasts-a-slow-period.md) | `TestBacklogOfASlowPeriodDrainsAtTheCapacity` |
 | [A source's new leader filled an overloaded queue again](new-leader-fills-the-queue-again.md) | `TestNewLeaderContinuesTheLimitOfAnOverloadedLink` |
 | [A congestion limit misread its link's rate limit](limit-misreads-a-rate-limit.md) | `TestLimitEndsWhenTheRateLimitOfItsLinkRises` |
+| [Withheld bursts expired at an idle source, and their debt and pace held back other messages](withheld-bursts-regress.md) | `TestExcessOfAnIdleSourceDoesNotWaitForItsFinalityAgain` |

@@ -41,3 +41,4 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [Four commands named a wrong cause or remedy](misleading-advice-of-four-commands.md) | `TestProofOfAResolvedMessageAdvisesNoWait` |
 | [The clients' certificates expired after the renewals that `health` advised](renewal-remedy-omits-clients.md) | `TestHealthReportsExpiringCertificatesOfClientsAndRetiredReplicas` |
 | [`resolve` contradicted a retired destination that ran without a quorum](resolve-ignores-retired-ledger-without-quorum.md) | `TestResolutionIsRefusedWhileARetiredDestinationRunsWithoutAQuorum` |
+| [A retired ledger that could not serve failed commands that did not name it](retired-ledger-blocks-rolling-restart.md) | `TestRetiredLedgerWithLostDisksFailsNoUpOrRollingRestart` |

@@ -4,7 +4,7 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 
 | Report | Test |
 |---|---|
-| [A restore dropped the last final block of its copies](restore-drops-last-block-of-copies.md) | `TestKnownIssueRestoreDropsTheLastBlockOfItsCopies` |
+| [A restore dropped the last final block of its copies](restore-drops-last-block-of-copies.md) |  |
 | [A backup counted as an empty disk](backup-inherits-recovering-mark.md) | `TestBackupCopiedOverAStartedEmptyDirectoryIsIntact` |
 | [A replica whose log had no block never recovered](blockless-backup-never-recovers.md) | `TestBackupFromBeforeTheFirstBlockCatchesUp` |
 | [A reconciliation overtook a producer's buffer](buffered-message-precedes-lost-messages.md) | `TestReconciliationOvertakesNoEarlierOrderedMessage` |
@@ -90,3 +90,4 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [The dry run of a restore failed although the restore succeeded](dry-run-fails-for-a-waiting-ledger.md) | `TestDryRunAcceptsALedgerThatWaitsForTheRestoredOne` |
 | [A ledger that was lost without a backup blocked the restore of another](neighbour-lost-without-a-backup.md) | `TestSequencerIsRestoredAlthoughAnotherLedgerHasNoBackup` |
 | [After the loss of every ledger, one missing backup made the others unusable](total-loss-needs-every-backup.md) | `TestEveryLedgerIsLostAndTheSequencerHasNoBackup` |
+| [Open: a restore leaves an honest proposer removed if another one is left](honest-proposer-stays-removed.md) | `TestKnownIssueRestoreLeavesAnHonestProposerRemoved` |

@@ -6,7 +6,7 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 |---|---|
 | [The backoff grew although every probe was answered](answered-probes-increase-backoff.md) | `TestAnsweredProbesCauseNoBackoff` |
 | [Only the probe took a slow path in time](backlog-expires-behind-slow-probe.md) | `TestWholeBacklogTakesTheSlowPathBeforeItsDeadline` |
-| [One client's backlog on a rate-limited link expired another's message](backlog-expires-other-client.md) | `TestKnownIssueSeveralSourcesExceedARateLimitedLink` |
+| [One client's backlog on a rate-limited link expired another's message](backlog-expires-other-client.md) | `TestBurstsOfSeveralSourcesLeaveTimeForAnotherClient` |
 | [An ordered channel with mixed send options recovered slowly](channel-across-groups-stalls.md) | `TestChannelAcrossGroupsIsResentInOrder` |
 | [Messages to a dead hub starved the failover around it](expiries-to-dead-ledger-starve-failover.md) | `TestMessagesToADeadHubDoNotDelayTheFailoverAroundIt` |
 | [An expiry moved a group from a working path to a dead one](expiry-leaves-working-path.md) | `TestShortTimeoutsGetPastADeadCandidate` |
@@ -54,3 +54,4 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [At a full quota, resends overtook their predecessors, or missed the only path that was fast enough](resends-overtake-predecessors.md) | `TestChannelOnTwoPathsRecoversAtAFullQuota` |
 | [At a full quota, a partly pinned channel expired behind its own detour](pinned-resends-overtake-a-detour.md) | `TestKnownIssueAlternatingPinnedPathsExpireAtAFullQuota` |
 | [Open: an ordered channel hardly advances while a hub's outbox and `early_bytes` are both full](channel-between-two-full-quotas.md) |  |
+| [A message waited 15 s on each of several dead paths](relapse-wait-repeats-on-each-dead-path.md) | `TestMessageWaitsOnceForSeveralDeadPaths` |

@@ -15,7 +15,7 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [An empty flag value counted as an absent flag](empty-flag-values.md) | `TestEveryFlagRefusesAnEmptyValue` |
 | [Fixed in part: a later message with the refused payload resumes a stopped channel](equal-payload-resumes-channel.md) |  |
 | [An ordered channel continued past an expired or rolled-back message](expired-unknown-fate-skipped.md) | `TestOrderedSendInFlightDoesNotSkipOneThatARestoreRefused` |
-| [A full backlog to one ledger stopped ordered channels to others](fence-overflow-refuses-healthy-channels.md) | `TestKnownIssueFenceOverflowRefusesOtherChannels` |
+| [A full backlog to one ledger stopped ordered channels to others](fence-overflow-refuses-healthy-channels.md) | `TestFenceOverflowRefusesNoOtherChannel` |
 | [A flushed producer skipped a refused message of unknown fate](flushed-producer-skips-refused-unknown-fate.md) | `TestStoppedChannelSkipsNoUnknownFate` |
 | [A gap in one channel expired a client's other channels](gap-stalls-overflow-channels.md) | `TestGapDelaysNoChannelOfTheOverflowGroup` |
 | [A key that was generated during an outage was refused for its date](generated-key-dated-during-outage.md) | `TestClientWithAClockThatIsAhead` |
@@ -92,3 +92,5 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [A delayed join freed partitions that its worker was processing](delayed-join-frees-partitions.md) | `TestDelayedJoinFreesNoPartitionOfItsRepeat` |
 | [A write that waited for one link held unrelated writes of its Go client](waiting-write-holds-unrelated-writes.md) | `TestInboxCallDoesNotWaitBehindARateLimitedCall` |
 | [A refusing producer took its own batch interval for an overload](batch-interval-counts-as-overload.md) | `TestWaitForTheBatchIntervalIsNoOverload` |
+| [`activate-rules` failed valid sends without a key](activation-fails-unkeyed-sends.md) | `TestKeyedSendIsScopedBeforeItsProducerLearnsOfTheActivation` |
+| [The proof of a resolved message failed with `unknown_message`](proof-of-resolved-message-is-unknown-message.md) | `TestProofOfAResolvedMessageAdvisesNoWait` |
