@@ -22,7 +22,7 @@ const (
 	burstRefillFactor = 2
 	// Other sources may have a backlog too, so a pace starts at 1/initialPaceDivisor of the limit, and may fall to 1/minPaceDivisor.
 	initialPaceDivisor, minPaceDivisor = 4, 8
-	// newMessagesSuffix makes an owner's new messages a separate user of limitPace.Capacity, which cannot starve its resends.
+	// newMessagesSuffix makes an owner's new messages a separate user of a limitPace, which cannot starve its resends.
 	newMessagesSuffix = "\x00"
 )
 
@@ -35,7 +35,7 @@ type limitState struct {
 	Excess map[ir.LinkID]map[string]*excess `json:",omitempty"`
 }
 
-// limitPace bounds the resends over a link with a rate limit. Only they use its linkPace.
+// limitPace bounds the resends over a link with a rate limit. Of the new messages, only those behind an excess use its linkPace.
 type limitPace struct {
 	linkPace
 	// Capacity divides the result of getCapacity among the resends and the new messages.
@@ -120,14 +120,19 @@ func (s *Scheduler) applyRateLimits(owner string, message *backlog.Message, foll
 		waiting.Count, waiting.Bytes = waiting.Count+1, waiting.Bytes+message.GetSize()
 		return true
 	}
+	hasExcess, user := s.findExcess(owner, path) != nil, owner+newMessagesSuffix
 	for _, id := range ids {
 		limits.Bursts[id].TakeTokens(owner, 1, now, s.getBurstRate(id))
+		pace := limits.Paces[id]
 		// New messages above the capacity are not charged, because their debt would outlast their overload.
-		if pace, user := limits.Paces[id], owner+newMessagesSuffix; pace != nil && pace.Capacity.HasTokens(user, now, s.getCapacity(id)) {
+		if pace != nil && pace.Capacity.HasTokens(user, now, s.getCapacity(id)) {
 			pace.Capacity.TakeTokens(user, 1, now, s.getCapacity(id))
 		}
+		if pace != nil && hasExcess { // The next burst of an owner would otherwise come on top of the pace.
+			pace.takeTokens(user, 1, now)
+		}
 	}
-	if isWithheld = followsWithheld || s.findExcess(owner, path) != nil; isWithheld {
+	if isWithheld = followsWithheld || hasExcess; isWithheld {
 		s.openExcess(owner, path).Credits++
 	}
 	return isWithheld
