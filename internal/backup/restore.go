@@ -34,7 +34,7 @@ const (
 type Restore struct {
 	// Rollout has the directory, the ledgers in RestoredLedgers, and IsDryRun.
 	Rollout rollout.Config
-	// Paths has one backup of each ledger, in any order. A restore of every ledger may lack some.
+	// Paths has one backup of each ledger, in any order.
 	Paths []string
 	// DiscardsDisks also replaces the disks that have every block of the backup.
 	DiscardsDisks bool
@@ -65,8 +65,6 @@ type Target struct {
 // Result is what Run has done or, in a dry run, would do.
 type Result struct {
 	Ledgers []*Target `json:"ledgers"`
-	// WithoutBackup names the ledgers that get a new incarnation, but no disks, and do not start.
-	WithoutBackup []string `json:"without_backup,omitempty"`
 	// IsFinished is set once the ledgers serve. Otherwise a step in another directory follows.
 	IsFinished bool `json:"finished"`
 	// WasFinished is set if an earlier call has restored them from these files, so that nothing has changed.
@@ -80,8 +78,6 @@ type restoreRun struct {
 	directory netdir.Directory
 	current   *registry.Registry
 	targets   []*Target
-	// withoutBackup is Result.WithoutBackup.
-	withoutBackup []string
 	// credentials are set only in the operator's directory.
 	credentials *keys.Credentials
 }
@@ -93,7 +89,7 @@ func (r *Restore) Run(ctx context.Context) (*Result, error) {
 	if err := run.loadTargets(ctx); err != nil {
 		return nil, err
 	}
-	result := &Result{Ledgers: run.targets, WithoutBackup: run.withoutBackup, IsDryRun: r.Rollout.IsDryRun}
+	result := &Result{Ledgers: run.targets, IsDryRun: r.Rollout.IsDryRun}
 	if !run.directory.IsOperator() {
 		return result, run.restoreHost(ctx)
 	}
@@ -131,9 +127,6 @@ func (r *restoreRun) loadTargets(ctx context.Context) (err error) {
 		return err
 	}
 	ids = slices.Compact(slices.Sorted(slices.Values(ids)))
-	isEveryLedger := !slices.ContainsFunc(r.current.Records().Ledgers, func(record registry.Ledger) bool {
-		return !slices.Contains(ids, record.ID)
-	})
 	residency, err := r.directory.LoadResidency(r.current)
 	if err != nil {
 		return err
@@ -166,15 +159,10 @@ func (r *restoreRun) loadTargets(ctx context.Context) (err error) {
 		r.targets = append(r.targets, target)
 		r.Rollout.Logf("%s is intact: %s.", path, file.Describe())
 	}
-	for _, id := range ids {
-		// After the loss of every ledger, none is left that could order a retirement.
-		if isServing, _ := deploy.IsLedgerServing(ctx, r.directory, r.current, id); isEveryLedger && !isServing {
-			r.withoutBackup = append(r.withoutBackup, r.current.GetLedgerName(id))
-			continue
-		}
+	if len(ids) > 0 {
 		return ir.Errorf(ir.CodeInvalidArgument, "no --from has a backup of ledger %[1]s. If it is lost without one, first retire "+
 			"it with `hopgate ledger retire %[1]s --force`; if the sequencer is lost too, precede that by this command without --from",
-			r.current.GetLedgerName(id))
+			r.current.GetLedgerName(ids[0]))
 	}
 	return nil
 }
@@ -491,19 +479,7 @@ func (r *restoreRun) finishRestore(ctx context.Context) error {
 			return err
 		}
 	}
-	var skipper sync.WaitGroup
-	defer skipper.Wait()
-	defer cancel()
-	for _, name := range r.withoutBackup {
-		witness, current := r.current.GetLedgerByName(name), r.current
-		skipper.Go(func() { r.skipLostWitness(ctx, current, witness) })
-	}
-	config := r.Rollout
-	config.RestoredLedgers = nil
-	for _, target := range r.targets {
-		config.RestoredLedgers = append(config.RestoredLedgers, target.Backup.Ledger)
-	}
-	err := rollout.FinishRestores(ctx, config, r.SkipWitnesses)
+	err := rollout.FinishRestores(ctx, r.Rollout, r.SkipWitnesses)
 	if err == nil { // It may have signed another incarnation.
 		r.current, err = r.directory.LoadRegistry()
 	}
@@ -520,15 +496,4 @@ func (r *restoreRun) finishRestore(ctx context.Context) error {
 	}
 	r.readHeights(ctx)
 	return r.saveProgress(phaseFinished)
-}
-
-// skipLostWitness lets the other ledgers serve without witness while it has no leader, until ctx ends. Each of them
-// starts a new incarnation, so it reuses no ID that witness may know. So does witness, if it returns.
-func (r *restoreRun) skipLostWitness(ctx context.Context, current *registry.Registry, witness *registry.Ledger) {
-	for timeutil.Sleep(ctx, servicePollInterval) {
-		statuses := deploy.ListReplicaStatuses(ctx, r.credentials, current, witness.ID)
-		if !slices.ContainsFunc(statuses, func(status netdir.ReplicaStatus) bool { return status.IsElected }) {
-			_, _ = deploy.SkipWitnesses(ctx, r.directory, []string{witness.Name}, nil, deploy.SkipAnyCheck) // The caller's timeout names the witness.
-		}
-	}
 }

@@ -111,8 +111,6 @@ func (l *HostLoss) inspectLedger(ctx context.Context, record *registry.Ledger) (
 		return false, nil
 	case isRetired && len(silent) > 0 && len(survivors)-len(damaged)-len(silent)+neverMovedCount >= majority:
 		return false, nil // It need not run while a majority keeps its data.
-	case isRetired && len(damaged) >= majority:
-		return false, nil // It cannot serve with the lost members either, and it cannot be restored.
 	case len(survivors) < majority:
 		return false, ir.Errorf(ir.CodeUnavailable, "ledger %s has no majority without %s", record.Name, strings.Join(lost, ", "))
 	case isRetired && len(silent) > 0:

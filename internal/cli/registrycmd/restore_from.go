@@ -77,10 +77,6 @@ func describeRestore(result *backup.Result, isOperator bool) string {
 		}
 		remote = slices.Concat(remote, target.Remote)
 	}
-	for _, name := range result.WithoutBackup {
-		lines = append(lines, fmt.Sprintf("%[1]s has no backup and is NOT restored. Once the others serve, run `hopgate ledger restore %[1]s "+
-			"--from FILE` or, if it is lost, `hopgate ledger retire %[1]s --force`.", name))
-	}
 	switch {
 	case result.WasFinished:
 		lines = append(lines, "An earlier command has done this restore. Nothing has changed.")

@@ -14,8 +14,9 @@ and `host replace` advised a restore. One paused replica of an intact retired le
 | `up` | Waits for none of its replicas, and ignores a failed start | Waits only for those that it has started |
 | `restart --rolling` | Restarts them without a quorum check or a wait, because `activate-rules` checks their release | Restarts the replicas that are not current first, which resumes a paused one. Skips one that its group has needed for 3 s, as for a paused member on another host |
 
-`host replace` ignores a retired ledger of which a majority has no original disk. It still refuses to discard a disk with which that ledger could recover, and then asks for no restore of it.
+`host replace` refuses without `--force` to discard a disk with which a retired ledger could recover, and asks for no restore of it.
+The first version ignored a ledger of which a majority had no original disk. A model tester showed that this discarded the last disk in silence, although a forced recovery needs only that one.
 
-**Tests.** `TestRetiredLedgerWithLostDisksFailsNoUpOrRollingRestart`, `TestPausedReplicaOfARetiredLedgerFailsNoUpOrRollingRestart` and `TestRetiredLedgerWithLostDisksFailsNoHostReplacement`.
+**Tests.** `TestRetiredLedgerWithLostDisksFailsNoUpOrRollingRestart`, `TestPausedReplicaOfARetiredLedgerFailsNoUpOrRollingRestart` and `TestReplacementOfTheLastDiskOfARetiredLedgerNeedsForce`.
 
 **Cost.** A replica that does not answer costs one probe timeout of 2 s in `restart --rolling`, and two in `up`.

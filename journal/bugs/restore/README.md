@@ -89,5 +89,5 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [A power loss during a directory's first opening left a log that was reported as corrupt](power-loss-at-first-open-reports-corruption.md) | `TestPowerLossBeforeEveryWrite` |
 | [The dry run of a restore failed although the restore succeeded](dry-run-fails-for-a-waiting-ledger.md) | `TestDryRunAcceptsALedgerThatWaitsForTheRestoredOne` |
 | [A ledger that was lost without a backup blocked the restore of another](neighbour-lost-without-a-backup.md) | `TestSequencerIsRestoredAlthoughAnotherLedgerHasNoBackup` |
-| [After the loss of every ledger, one missing backup made the others unusable](total-loss-needs-every-backup.md) | `TestEveryLedgerIsLostAndTheSequencerHasNoBackup` |
 | [Open: a restore leaves an honest proposer removed if another one is left](honest-proposer-stays-removed.md) | `TestKnownIssueRestoreLeavesAnHonestProposerRemoved` |
+| [Open: after the loss of every ledger, one missing backup blocks the restore of the others](total-loss-needs-every-backup.md) | `TestKnownIssueLossOfEveryLedgerNeedsEveryBackup` |

@@ -6,8 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/testnet"
 )
 
@@ -63,58 +62,16 @@ func TestRetiredWitnessCanBeSkipped(t *testing.T) {
 	network.MustRun("up", "b")
 }
 
-// restoreAllButOne wipes the ledgers called names, and restores the stopped network with only their backups.
-func restoreAllButOne(t *testing.T, withoutBackup string, names ...string) *testnet.Network {
+func TestKnownIssueLossOfEveryLedgerNeedsEveryBackup(t *testing.T) {
 	t.Parallel()
 	network := testnet.Start(t, testnet.Options{Topology: lostNeighbourTopology})
-	network.MustRun("send", "--from", withoutBackup, "--to", "b", "--payload", "x", "--wait")
-	arguments := []string{"ledger", "restore", "a", "b", "c"}
-	for _, name := range names {
-		arguments = append(arguments, "--from", takeBackup(t, network, name))
-	}
+	backups := []string{"--from", takeBackup(t, network, "a"), "--from", takeBackup(t, network, "b")}
 	network.MustRun("down")
-	for _, name := range names {
+	for _, name := range []string{"a", "b", "c"} {
 		wipeReplicas(network, listReplicas(name)...)
 	}
-	testnet.RequireSubstrings(t, network.MustRun(arguments...), "b serves again", withoutBackup+" has no backup and is NOT restored")
-	return network
-}
-
-func TestEveryLedgerIsLostAndTheSequencerHasNoBackup(t *testing.T) {
-	network := restoreAllButOne(t, "a", "b", "c")
-	wipeReplicas(network, listReplicas("a")...)
-	network.MustRun("registry", "move-sequencer", "b")
-	network.MustRun("ledger", "retire", "a", "--force", "--abandon-loans", "--drain-timeout", "0s")
-	network.MustRun("up")
-	network.MustRun("send", "--from", "b", "--to", "c", "--payload", "y", "--wait")
-}
-
-func TestLedgerThatReturnsAfterARestoreWithoutItsBackupReusesNoID(t *testing.T) {
-	network := restoreAllButOne(t, "a", "b", "c")
-	network.MustRun("up")
-	network.MustRun("registry", "move-sequencer", "b") // It fails if the revisions of two ledgers differ.
-	for _, source := range []string{"a", "c"} {
-		output := network.MustRun("send", "--from", source, "--to", "b", "--payload", "y", "--wait")
-		testnet.RequireSubstrings(t, output, source+"/b/inbox/10000000000001")
-	}
-}
-
-func TestEveryLedgerIsLostOnSeveralHostsAndOneHasNoBackup(t *testing.T) {
-	t.Parallel()
-	d := startDeployment(t)
-	restore := []string{"ledger", "restore", "a", "b", "--from", takeBackup(t, d.Network, "a")}
-	d.runOnHosts("down", "a", "b")
-	for _, name := range append(listReplicas("a"), listReplicas("b")...) {
-		d.getHost(name).WipeReplica(name)
-	}
-	testnet.RequireSubstrings(t, d.MustRun(restore...), "The restore is signed and NOT finished")
-	var commands errgroup.Group
-	for name, host := range d.hosts {
-		d.installBundle(name)
-		commands.Go(host.NewCommand(t.Context(), restore...).Run)
-	}
-	d.RequireNoError(commands.Wait())
-	testnet.RequireSubstrings(t, d.MustRun(restore...), "a serves again")
-	d.MustRun("ledger", "retire", "b", "--force", "--abandon-loans", "--drain-timeout", "0s")
-	d.runOnHosts("up")
+	requireFailure(t, network.Run(append([]string{"ledger", "restore", "a", "b", "--timeout", "2s"}, backups...)...), "no ledger answers")
+	result := network.Run(append([]string{"ledger", "restore", "a", "b", "c"}, backups...)...)
+	knownissue.Expect(t, result.ExitCode != 0 && strings.Contains(result.Stderr, "no --from has a backup of ledger c"),
+		"one missing backup blocks the restore of the other ledgers")
 }

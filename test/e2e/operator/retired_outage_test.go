@@ -59,7 +59,7 @@ func TestPausedReplicaOfARetiredLedgerFailsNoUpOrRollingRestart(t *testing.T) {
 	requireUpAndRollingRestart(t, network)
 }
 
-func TestRetiredLedgerWithLostDisksFailsNoHostReplacement(t *testing.T) {
+func TestReplacementOfTheLastDiskOfARetiredLedgerNeedsForce(t *testing.T) {
 	t.Parallel()
 	d := startDeployment(t)
 	d.MustRun("ledger", "retire", "b")
@@ -72,7 +72,8 @@ func TestRetiredLedgerWithLostDisksFailsNoHostReplacement(t *testing.T) {
 	old := current.GetProcess("b-r4").Host
 	d.hosts[old].MustRun("down", "--host", old)
 	delete(d.hosts, old)
-	d.MustRun("host", "replace", old, "spare", "--address", "127.0.0.1")
+	requireFailure(t, d.Run("host", "replace", old, "spare", "--address", "127.0.0.1"), "the retired ledger b could lose its data")
+	d.MustRun("host", "replace", old, "spare", "--address", "127.0.0.1", "--force")
 }
 
 func TestPausedReplicaOfARetiredLedgerFailsNoRollingRestartOnAnotherHost(t *testing.T) {
