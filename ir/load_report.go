@@ -40,15 +40,9 @@ func (r *LoadReport) GetLedgerLoad(id LedgerID) Load {
 	return LoadLow
 }
 
-// IsLinkQueued reports whether the batches of link are late.
-func (r *LoadReport) IsLinkQueued(link LinkID) bool {
-	_, isQueued := slices.BinarySearch(r.QueuedLinks, link)
-	return isQueued
-}
-
 // GetLinkLoad returns the highest load of link and of its two ends.
 func (r *LoadReport) GetLinkLoad(link LinkID, sender, receiver LedgerID) Load {
-	if r.IsLinkQueued(link) {
+	if _, isQueued := slices.BinarySearch(r.QueuedLinks, link); isQueued {
 		return LoadQueued
 	}
 	return max(r.GetLedgerLoad(sender), r.GetLedgerLoad(receiver))

@@ -121,7 +121,6 @@ func Open(config Config, store statemachine.Store) (*Gateway, error) {
 		Revisions: g.revisions, Witness: g.witness, Paths: g.source, Host: g.host,
 	}, config.DrawSample)
 	g.source.SetResendObserver(g.admission.AddResend)
-	g.source.SetExcessObserver(g.admission.RaiseDebt)
 	return g, nil
 }
 

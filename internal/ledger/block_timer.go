@@ -93,9 +93,6 @@ func (r *Replica) GetMedianUtilization() float64 {
 // machineWake is the machine's GetNextWake after the block with the time readAt.
 type machineWake struct {
 	dueAt, readAt ir.Time
-	// inputAt is the block time at the admission of the last transaction that is not deferrable, or that of the last
-	// block of an earlier leader.
-	inputAt ir.Time
 	// regularWork is the Result.Work of the last applied regular block.
 	regularWork int
 }
@@ -169,25 +166,10 @@ func (p *proposer) getEmptyBlockDeadline() time.Duration {
 			return eventloop.Never
 		}
 		return p.scheduler.GetContinuationDeadline()
-	default:
-		dueAt := p.getPacedBlockTime()
-		if p.wake.dueAt > p.lastRegularTime || p.lastBlockTime == 0 {
-			dueAt = min(dueAt, p.wake.dueAt)
-		}
-		return p.scheduler.GetTimerDeadline(r.clock.ToDeadline(clock.ToValue(dueAt)))
+	case p.wake.dueAt > p.lastRegularTime || p.lastBlockTime == 0:
+		return p.scheduler.GetTimerDeadline(r.clock.ToDeadline(clock.ToValue(p.wake.dueAt)))
 	}
 	return eventloop.Never
-}
-
-// getPacedBlockTime returns the time of the next block for the output that a pending block may withhold, or ir.Never.
-// GetNextWake shows such output only a finality delay later, and a block that is made then needs that delay again.
-func (p *proposer) getPacedBlockTime() ir.Time {
-	r, interval := p.replica, p.replica.machine.GetPacingInterval()
-	hasPendingWork := p.wake.readAt < p.wake.inputAt || p.wake.dueAt <= p.lastRegularTime
-	if !hasPendingWork || interval == 0 || r.config.FinalityDelay <= interval || r.getApplyLag() > maxClientApplyLag {
-		return ir.Never
-	}
-	return p.lastRegularTime.Add(interval)
 }
 
 // GetNextTick returns the time until a leader's next block for new messages, and between such blocks. Both

@@ -159,8 +159,6 @@ func (m *testMachine) Endorse(statement []byte) (ir.Hash, bool) {
 
 func (m *testMachine) GetNextWake() ir.Time { return m.wake }
 
-func (m *testMachine) GetPacingInterval() ir.Duration { return 0 }
-
 func (m *testMachine) HasRulesV4() bool { return m.height >= m.group.rulesV4Height }
 func (m *testMachine) HasRulesV5() bool { return m.HasRulesV4() && !m.group.lacksRulesV5 }
 

@@ -117,7 +117,7 @@ func (r *Replica) startProposer() {
 	r.proposer = proposer{
 		isActive: true, replica: r, scheduler: newScheduler(r),
 		plan: blockPlan{closeAt: eventloop.Never}, lastBlockTime: last.Time, lastRegularTime: last.Time,
-		wake: machineWake{dueAt: r.machine.GetNextWake(), readAt: r.applied.Time, inputAt: last.Time},
+		wake: machineWake{dueAt: r.machine.GetNextWake(), readAt: r.applied.Time},
 	}
 	if last.IsInterim {
 		r.proposer.lastRegularTime = r.applied.Time

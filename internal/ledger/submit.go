@@ -173,9 +173,6 @@ func (p *proposer) addTransaction(admission *statemachine.Admission, waiting wai
 		p.uncommittedShares.Add(waiting.submitter, waiting.size)
 		p.recentBytes.Add(waiting.submitter, waiting.size, now)
 	}
-	if !timing.IsDeferrable {
-		p.wake.inputAt = p.getBlockTime(now)
-	}
 	p.uncommittedBytes += size
 	added := openTransaction{data: admission.Include, work: admission.Work, waiter: waiting}
 	if r.config.FindOrigin != nil {

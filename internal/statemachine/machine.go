@@ -114,9 +114,6 @@ type Machine interface {
 	// it is not after the last applied block's time, work is left over, and the leader proposes a
 	// block at every subtick.
 	GetNextWake() ir.Time
-	// GetPacingInterval returns 0 unless any transaction or timer may leave output for later blocks. The leader then
-	// proposes a regular block at this interval until it has applied the block of that transaction or timer.
-	GetPacingInterval() ir.Duration
 	// Endorse returns the digest to sign for statement if the state proves it. A statement that is
 	// endorsed once is true forever.
 	Endorse(statement []byte) (digest ir.Hash, ok bool)

@@ -113,4 +113,4 @@ One file per design decision: the problem, each option with its numbers, and the
 - [Relayers race for a late link](relayer-races.md)
 - [A late ledger bounds and divides its batches](batch-window.md)
 - [One rule for the start of a limit](one-limit-rule.md)
-- [A source queues the burst above a link's rate limit](link-rate-limits.md)
+- [Undone: a source queues the burst above a link's rate limit](link-rate-limits.md)

@@ -1,4 +1,14 @@
-# A source queues the burst above a link's rate limit
+# Undone: a source queues the burst above a link's rate limit
+
+**Items 1 to 3 of this design were undone; item 4 stays.** Their code is that of f1f3ead1, from 063e9f85 on. The results below are with all four.
+
+A first model tester found [four regressions](../bugs/limits/withheld-bursts-regress.md), which were fixed. A second one found two more within ten minutes, both expiries that 4201d2d8 does not have:
+
+- A client at 75% of a limit lost about 1,000 of the 1,500 messages of a 20 s outage. Its new messages took the link first, and the paced backlog arrived just after its deadlines.
+- Single messages with a short timeout expired behind their client's earlier burst, because a group is FIFO within its class of timeouts.
+
+A paced backlog needs the deadlines of new messages and of waiting ones in one order, which the scheduler's groups lack. Each fix so far had added a case, and one of them also made every ledger write four blocks per second.
+The old bug needs large transactions on a limited link, and is in 54749450. The new ones hit a steady client below its limit, so they are worse. The three expected failures of K44 are back, with a fourth for a lasting load.
 
 ## Problem
 

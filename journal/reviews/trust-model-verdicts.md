@@ -7,7 +7,7 @@ Model reviewers listed these for ea271bc, from the code and from this journal. T
 | L11 | Far-future claims hide later lies; watchers reread only 64 claims | Fixed: [claims](../bugs/security/sender-outage-disables-watchers.md), [cursor](../bugs/security/watchers-skip-claims.md) | `TestFarFutureClaimsHideNoLaterLie`, `TestCursorMissesNoEntryOfALogThatChanges` |
 | L13 | A forged sequence at the limit blocks its stream | [Fixed](../bugs/retry/large-advance-leaves-no-outcome.md) | `TestAdvancePassesForgedSequencesAtTheDestinationsLimit` |
 | L14 | A call of 1 MiB costs 250 ms | [Fixed](../bugs/applications/call-input-costs-more-than-its-share.md) | `TestInputWithManyValuesIsRefusedBeforeItIsDecoded` |
-| L14 | One batch passes a link's limit at once | [Fixed at sources, **open** at hubs](../bugs/limits/batch-exceeds-link-rate-limit.md) | `TestKnownIssueHubJoinsABacklogIntoABatchAboveARateLimit` |
+| L14 | One batch passes a link's limit at once | **[Open](../bugs/limits/batch-exceeds-link-rate-limit.md)** | `TestKnownIssueOneBatchExceedsTheRateLimitOfItsLink` |
 | F3 | A witness's refused evidence counts as agreement | [Fixed](../bugs/restore/undetected-after-revocation.md) | `TestEvidenceOfRevokedKeysAloneKeepsTheLedgerWaiting` |
 | F3 | A witness agrees to a query that it cannot parse | Fixed | `TestWitnessConfirmsNothingForAQueryThatItCannotParse` |
 | F3 | Evidence of a pruned height is dropped | [Fixed](../bugs/restore/kj2-detection-missed-for-good.md) | `TestEvidenceOutlastsASkippedWitness` |

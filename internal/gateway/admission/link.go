@@ -22,7 +22,7 @@ type linkAdmission struct {
 	cursor         uint64
 	pendingBatches []uint64
 	packetBudget   quota.TokenBucket
-	// smallBatchBudget admits batches while packetBudget is in debt, below rules version 5, whose sources make no large batch.
+	// smallBatchBudget admits batches while packetBudget is in debt.
 	smallBatchBudget quota.TokenBucket
 	forgeryBudget    quota.TokenBucket
 	sampler          hopSampler
@@ -75,8 +75,7 @@ func (c *Controller) checkDelay(delivery *ir.Delivery, link *linkAdmission, now 
 			"rules version 4", delivery.Sequence, c.parts.Block.Registry.FormatLink(id), c.parts.Block.Ledger.Name)
 	}
 	limit := int64(c.parts.Block.Registry.GetProfile(id).Link.RateLimit)
-	if limit > 0 && link.packetBudget.Refill(now, limit, limit) <= 0 &&
-		(c.parts.Block.HasRulesV5() || !link.hasSmallBatchTokens(delivery, limit, now)) {
+	if limit > 0 && link.packetBudget.Refill(now, limit, limit) <= 0 && !link.hasSmallBatchTokens(delivery, limit, now) {
 		return ir.Errorf(ir.CodeRateLimited, "%s accepts %d packets per second", c.parts.Block.Registry.FormatLink(id),
 			limit)
 	}

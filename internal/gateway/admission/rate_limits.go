@@ -25,26 +25,8 @@ func (c *Controller) ChargeRateLimits(client string, sent []ir.MessageID) {
 	}
 }
 
-// RepayAppliedDebts follows a revision. The time before it repays at the former rate limits, and the removal of a limit
-// ends the debts at it.
-func (c *Controller) RepayAppliedDebts() {
-	c.appliedLimits.Advance(c.parts.Block.Time)
-	isUnlimited := func(link ir.LinkID) bool {
-		profile := c.parts.Block.Registry.GetProfile(link)
-		return profile == nil || profile.Link.RateLimit == 0
-	}
-	c.appliedLimits.ClearDebts(isUnlimited)
-	c.view.queues.limits.ClearDebts(isUnlimited)
-}
-
-// RaiseDebt counts the excess of owner at link as its debt, which the leader has repaid at the whole rate limit although
-// the pace is lower. count is one finality delay old, and one more second of the limit is free.
-func (c *Controller) RaiseDebt(owner string, link ir.LinkID, count uint64) {
-	freeSeconds := (c.parts.Block.Ledger.FinalityDelay + ir.Second).Std().Seconds()
-	profile := c.parts.Block.Registry.GetProfile(link)
-	load := newRateLimitLoad(profile, float64(count)-freeSeconds*float64(profile.Link.RateLimit))
-	c.view.queues.limits.RaiseDebt(owner, load, max(c.view.now, c.parts.Block.Time))
-}
+// RepayAppliedDebts follows a revision. The time before it repays at the former rate limits.
+func (c *Controller) RepayAppliedDebts() { c.appliedLimits.Advance(c.parts.Block.Time) }
 
 func newRateLimitLoad(profile *registry.Profile, count float64) congestion.Load {
 	queue := congestion.Queue{Kind: congestion.KindRateLimit, Ledger: profile.From.ID, Link: profile.ID}

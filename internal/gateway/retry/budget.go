@@ -42,8 +42,6 @@ type resendBudget struct {
 	Credits balances `json:",omitempty"`
 	// Earnings bounds the paced resends over a path that has lost their messages, and may lose them again.
 	Earnings balances `json:",omitempty"`
-	// Limits bounds the attempts over links with a rate limit, whichever of the above pays for them.
-	Limits limitState `json:",omitzero"`
 }
 
 // sendMeter measures the cost of a source's new messages.
@@ -81,11 +79,6 @@ type linkPace struct {
 	// ExcessAt is when that last reached a quarter of the rate, which counts as a queue.
 	DuplicateCost             int64   `json:",omitempty"`
 	DuplicatesSince, ExcessAt ir.Time `json:",omitempty"`
-}
-
-func (p *linkPace) takeTokens(owner string, cost int64, now ir.Time) {
-	p.Tokens.TakeTokens(owner, cost, now, p.Limit)
-	p.Rate.UsedCount += cost
 }
 
 func getResendCost(m *backlog.Message) int64 { return 1 + int64(len(m.Payload)/bytesPerToken) }
@@ -139,7 +132,7 @@ func (s *Scheduler) hasQueue(path ir.Path) bool {
 
 // openPace returns the current pace of the link of path at index.
 func (s *Scheduler) openPace(path ir.Path, index int) *linkPace {
-	id := path[index]
+	id, now := path[index], s.block.Time
 	pace := collections.OpenEntry(&s.state.Budget.Paces, id)
 	if pace.Height == s.block.Height && pace.Limit.PerSecond > 0 {
 		return pace
@@ -148,42 +141,28 @@ func (s *Scheduler) openPace(path ir.Path, index int) *linkPace {
 	if pace.ExcessAt >= pace.Rate.AdjustedAt && pace.ExcessAt != 0 {
 		load = ir.LoadQueued
 	}
-	maxRate := int64(maxPacedRate)
-	if !s.block.HasRulesV5() {
-		maxRate = cmp.Or(int64(s.block.Registry.GetProfile(id).Link.RateLimit), maxRate)
-	}
+	profile := s.block.Registry.GetProfile(id)
+	maxRate, finalityDelay := cmp.Or(int64(profile.Link.RateLimit), maxPacedRate), profile.To.FinalityDelay
 	minRate := min(minPacedRate, maxRate)
-	s.adjustPace(pace, load, pacing.Limits{
+	rate := pace.Rate.Adjust(load, now, pacing.Limits{
 		Initial: max(min(s.getInitialRate(load), maxRate/2), minRate),
 		Min:     minRate, Max: maxRate,
-		FeedbackDelay: s.getFeedbackDelay(path, index),
+		// A load behind a challenge window shows too late for any feedback.
+		FeedbackDelay: pacing.GetFeedbackDelay(routing.SumFinalityDelays(s.block.Registry, ir.NewPath(path[:index+1]...))-finalityDelay,
+			finalityDelay),
 	})
-	return pace
-}
-
-// getFeedbackDelay is for the link of path at index. A load behind a challenge window shows too late for any feedback.
-func (s *Scheduler) getFeedbackDelay(path ir.Path, index int) ir.Duration {
-	finalityDelay := s.block.Registry.GetProfile(path[index]).To.FinalityDelay
-	return pacing.GetFeedbackDelay(routing.SumFinalityDelays(s.block.Registry, ir.NewPath(path[:index+1]...))-finalityDelay, finalityDelay)
-}
-
-// adjustPace sets the Limit of pace for the current block.
-func (s *Scheduler) adjustPace(pace *linkPace, load ir.Load, limits pacing.Limits) {
-	pace.Limit, pace.Height = s.newPaceLimit(pace.Rate.Adjust(load, s.block.Time, limits)), s.block.Height
-}
-
-func (s *Scheduler) newPaceLimit(rate int64) quota.RateLimit {
 	burstTime := pacing.AdjustmentInterval + s.block.Ledger.BlockInterval
-	return quota.RateLimit{PerSecond: rate, Burst: 1 + rate*int64(burstTime)/int64(ir.Second)}
+	pace.Limit, pace.Height = quota.RateLimit{PerSecond: rate, Burst: 1 + rate*int64(burstTime)/int64(ir.Second)}, s.block.Height
+	return pace
 }
 
 // dropIdlePaces makes the next backlog start at the initial rate.
 func (s *Scheduler) dropIdlePaces() {
 	// A ledger without transactions reads its timers a finality delay late.
 	lifetime := paceLifetime + s.block.Ledger.FinalityDelay + s.block.Ledger.BlockInterval
-	isIdle := func(_ ir.LinkID, pace *linkPace) bool { return s.block.Time.Sub(pace.Rate.AdjustedAt) > lifetime }
-	maps.DeleteFunc(s.state.Budget.Paces, isIdle)
-	maps.DeleteFunc(s.state.Budget.Limits.Paces, func(id ir.LinkID, pace *limitPace) bool { return isIdle(id, &pace.linkPace) })
+	maps.DeleteFunc(s.state.Budget.Paces, func(_ ir.LinkID, pace *linkPace) bool {
+		return s.block.Time.Sub(pace.Rate.AdjustedAt) > lifetime
+	})
 }
 
 // needsEarnings reports whether path has lost the messages of f.
@@ -202,21 +181,18 @@ func (s *Scheduler) hasPacedTokens(owner string, f *flight, path ir.Path) bool {
 
 // hasTokens reports whether owner may resend a message of f over path.
 func (s *Scheduler) hasTokens(owner string, f *flight, path ir.Path) bool {
-	return s.hasBudgetTokens(owner, f, path) && s.hasLimitTokens(owner, path)
-}
-
-func (s *Scheduler) hasBudgetTokens(owner string, f *flight, path ir.Path) bool {
 	budget := &s.state.Budget
 	return s.hasPacedTokens(owner, f, path) || budget.Credits[owner] > 0 || budget.Base.HasTokens(owner, s.block.Time, s.getBaseRate())
 }
 
 // takeTokens charges owner for the resend of message, which is in f, over path.
 func (s *Scheduler) takeTokens(owner string, f *flight, path ir.Path, message *backlog.Message) {
-	s.takeLimitTokens(owner, path)
 	switch budget, now, cost := &s.state.Budget, s.block.Time, getResendCost(message); {
 	case s.hasPacedTokens(owner, f, path):
 		for _, id := range path.Links() {
-			budget.Paces[id].takeTokens(owner, cost, now)
+			pace := budget.Paces[id]
+			pace.Tokens.TakeTokens(owner, cost, now, pace.Limit)
+			pace.Rate.UsedCount += cost
 		}
 		if budget.PacedAt = now; needsEarnings(f, path) {
 			budget.Earnings.addTokens(owner, -cost)

@@ -76,8 +76,6 @@ type Stream struct {
 type Scheduler struct {
 	// ObserveResend, if set, gets each resend. It must change no replicated state.
 	ObserveResend func(path ir.Path, payloadSize int)
-	// ObserveExcess, if set, gets the count of each excess after a block's resends, in any order. It must change no replicated state.
-	ObserveExcess func(owner string, link ir.LinkID, count uint64)
 
 	block *block.Context
 	state *State
@@ -133,7 +131,6 @@ func (s *Scheduler) RunTimers() {
 	if s.state.ResendAt != 0 {
 		s.resendMessages()
 	}
-	s.countBacklogs()
 	for _, stream := range s.streams {
 		s.dropIdleGroups(stream)
 	}

@@ -32,15 +32,14 @@ func (s *Scheduler) IsOutboxReserved(link ir.LinkID, owner string) bool {
 // which opens the next gap. Under a steady load, neither state would end.
 //
 // It is also withheld behind a lasting stop. A link is FIFO, so the messages after the outage would wait for a backlog in
-// its outbox. They pass one at the source. The same holds for a burst above a rate limit.
+// its outbox. They pass one at the source.
 func (s *Scheduler) AddMessage(stream *Stream, group *Group, message *backlog.Message, deadline ir.Time, predecessor uint64) (isSent bool) {
 	now, state := s.block.Time, s.getFirstState(stream, predecessor)
-	if state == stateSent && s.isBehindLastingStop(stream, message.First.Path, deadline) {
-		state = stateWithheld
-	} else if state != stateDropped && s.applyRateLimits(group.Owner, message, state == stateWithheld) {
-		state = stateWithheld // The resend must gain on the new messages at any load.
+	if state == stateWithheld { // The resend must gain on the new messages at any load.
 		s.state.Budget.Credits.addTokens(group.Owner, getResendCost(message))
 		s.withheldWork += 3 * (block.MessageWork + int(message.GetSize()))
+	} else if state == stateSent && s.isBehindLastingStop(stream, message.First.Path, deadline) {
+		state = stateWithheld
 	}
 	s.state.Budget.Sends.addCost(getResendCost(message), now)
 	group.Unsettled.Add(message.Sequence)

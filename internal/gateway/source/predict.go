@@ -22,14 +22,13 @@ func (s *Source) getPathCache() *pathCache {
 	if current := s.block.Registry; s.predictions.registry != current {
 		hasRateLimit := slices.ContainsFunc(current.Records().Links, func(link registry.Link) bool { return link.RateLimit > 0 })
 		s.predictions = pathCache{
-			registry: current, paths: map[ir.Stream]ir.Path{}, sharesRateLimits: hasRateLimit && (s.block.HasRulesV5() || countWriters(current) > 1),
+			registry: current, paths: map[ir.Stream]ir.Path{}, sharesRateLimits: hasRateLimit && countWriters(current) > 1,
 		}
 	}
 	return &s.predictions
 }
 
 // SharesRateLimits reports whether a link has a rate limit at which one client's backlog could hold back another client.
-// From rules version 5 on, every limit counts, because only refusals bound the messages that the source withholds for it.
 func (s *Source) SharesRateLimits() bool { return s.getPathCache().sharesRateLimits }
 
 // FindPath returns the path that new messages of the group of id take, or the zero path if id is settled.

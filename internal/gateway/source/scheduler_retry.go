@@ -44,11 +44,6 @@ func (s *Source) SetResendObserver(observe func(path ir.Path, payloadSize int)) 
 	s.retry.ObserveResend = observe
 }
 
-// SetExcessObserver sets retry.Scheduler.ObserveExcess.
-func (s *Source) SetExcessObserver(observe func(owner string, link ir.LinkID, count uint64)) {
-	s.retry.ObserveExcess = observe
-}
-
 // ListSuspectedLinks returns the links that the source avoids because of its own timeouts.
 func (s *Source) ListSuspectedLinks(now ir.Time) []ir.LinkID { return s.retry.ListSuspectedLinks(now) }
 
@@ -73,7 +68,7 @@ func (s retryScheduler) checkOutbox(g group, size uint64) *ir.Error {
 		return ir.Errorf(ir.CodeBacklogFull, "resends of %q wait for its share of the outbox of %s; retry when the link has drained",
 			g.Owner, s.block.Registry.FormatLink(link))
 	}
-	return s.links.CheckOutboundShare(link, g.Owner, size+s.retry.GetExcessBytes(g.Owner, g.Route.Path))
+	return s.links.CheckOutboundShare(link, g.Owner, size)
 }
 
 func (s retryScheduler) selectFirstPath(send *plannedSend) ir.Path {

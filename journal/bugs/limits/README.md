@@ -4,7 +4,7 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 
 | Report | Test |
 |---|---|
-| [One batch passes a link's rate limit as a whole](batch-exceeds-link-rate-limit.md) | `TestNoBatchExceedsTheRateLimitOfItsLink` |
+| [One batch passes a link's rate limit as a whole](batch-exceeds-link-rate-limit.md) | `TestKnownIssueOneBatchExceedsTheRateLimitOfItsLink` |
 | [A source did not know what its destination had dropped](early-quota-overflow-never-recovers.md) | `TestOrderedLoadRecoversFromAnOverflowOfTheEarlyQuota` |
 | [A fan-out exceeded the rate limit by its size](fan-out-bypasses-rate-limit.md) | `TestFanOutIsChargedToTheRateLimitInFull` |
 | [Enough heavy clients got a light one refused](heavy-clients-refuse-a-light-one.md) | `TestEveryClientKeepsItsMinimumShare` |

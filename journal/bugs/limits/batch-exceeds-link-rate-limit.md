@@ -25,8 +25,6 @@ above 15/16 of it, and the receiver lost its allowance for small batches. That p
 - The link is never reported as slow, so saved messages get no resend for that. Two tests of link state and a case of `TestRerouteAroundFaultyHub` failed.
 - `SeveralSourcesExceedARateLimitedLink` still occurs, since each source uses the whole limit. A hub would also still join an outage's packets into one batch.
 
-**Fix.** The source [withholds only a burst](../../decisions/link-rate-limits.md), counts it against its outbox, and drains it at a pace that yields to other sources. That page has the numbers and the cost.
+All three need a queue per client at the link's sender, which is the design of [sublinks](../../decisions/sublinks.md).
 
-**Not fixed.** A hub still joins a backlog that reaches it at once into one batch.
-
-**Tests.** `TestNoBatchExceedsTheRateLimitOfItsLink`, `TestSmallBatchesAfterALargeTransactionKeepTheRateLimit`; `TestKnownIssueHubJoinsABacklogIntoABatchAboveARateLimit`, which is expected to fail.
+**Tests.** `TestKnownIssueOneBatchExceedsTheRateLimitOfItsLink`, which is expected to fail.

@@ -1,5 +1,7 @@
 # Withheld bursts expired at an idle source, and their debt and pace held back other messages
 
+The withholding and these fixes were [undone](../../decisions/link-rate-limits.md) after two more regressions.
+
 **Found by** a model tester (the fixes of congestion), on 6bfbaf52. All four are regressions of [the withholding of bursts](../../decisions/link-rate-limits.md), which no release has.
 Each number is one run of the tester's case on real processes, on four shared cores.
 

@@ -6,7 +6,7 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 |---|---|
 | [The backoff grew although every probe was answered](answered-probes-increase-backoff.md) | `TestAnsweredProbesCauseNoBackoff` |
 | [Only the probe took a slow path in time](backlog-expires-behind-slow-probe.md) | `TestWholeBacklogTakesTheSlowPathBeforeItsDeadline` |
-| [One client's backlog on a rate-limited link expired another's message](backlog-expires-other-client.md) | `TestBurstsOfSeveralSourcesLeaveTimeForAnotherClient` |
+| [One client's backlog on a rate-limited link expired another's message](backlog-expires-other-client.md) | `TestKnownIssueSeveralSourcesExceedARateLimitedLink` |
 | [An ordered channel with mixed send options recovered slowly](channel-across-groups-stalls.md) | `TestChannelAcrossGroupsIsResentInOrder` |
 | [Messages to a dead hub starved the failover around it](expiries-to-dead-ledger-starve-failover.md) | `TestMessagesToADeadHubDoNotDelayTheFailoverAroundIt` |
 | [An expiry moved a group from a working path to a dead one](expiry-leaves-working-path.md) | `TestShortTimeoutsGetPastADeadCandidate` |

@@ -11,7 +11,7 @@ that may write, or if a path that is at most 5 s slower avoids the link: a backl
 
 Serving the clients in turn would refuse nothing, but a saved message would have no first attempt yet, on which statuses and retries depend. Commit e47890b has that design, and `congestion-review.md` its defects.
 
-**Not fixed by that.** Sources do not know of each other, so several could together exceed a hub's limited link. [Rules version 5](../../decisions/link-rate-limits.md) bounds that. A message that is pinned to an avoidable link still waits behind its backlog.
+**Not fixed.** Sources do not know of each other, so several can together exceed a hub's limited link. A message that is pinned to an avoidable link still waits behind its backlog.
 [Keyed and concurrent sends](../sdk/keyed-sends-bypass-link-share.md) can exceed the share, which [only delays producers](../sdk/link-share-only-for-producers.md).
 
 **Failed attempt for several sources.** The hub applied the link's shares to transit attempts too, and dropped the excess for the sources to resend. A second version exempted packets whose last hop was
@@ -27,6 +27,6 @@ older than 5 s. Each case ran once in virtual time, on a link of 50/s:
 It protects the other client, but halves the link's use for ordered channels, and nearly doubles the delay of senders that kept to their shares, whose saved messages could then expire. Neither version was kept.
 Refusing before the save needs [a signal from the hub](../limits/k7-overload-not-refused.md).
 
-**Tests.** `TestBacklogOnARateLimitedLinkLeavesTimeForAnotherClient`; `TestBurstsOfSeveralSourcesLeaveTimeForAnotherClient`.
+**Tests.** `TestBacklogOnARateLimitedLinkLeavesTimeForAnotherClient`; `TestKnownIssueSeveralSourcesExceedARateLimitedLink`, which is expected to fail.
 
 **Cost.** A producer waits for sends that were saved at once before, and gets at most 15/16 of the link's rate.
