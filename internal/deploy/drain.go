@@ -49,15 +49,21 @@ func NewDrainer(ctx context.Context, directory netdir.Directory, selection Selec
 		return nil, err
 	}
 	d := &Drainer{current: current, host: selection.Host, hasNames: len(named) > 0}
+	if d.probe, err = newProber(directory, current); err != nil {
+		return nil, err
+	}
 	retired := mapRetiredReplicas(current)
+	// A retired ledger that runs only in part may be unable to hand over, and must not prevent maintenance.
+	runsInFull := func(id ir.LedgerID) bool {
+		return len(ListReplicaStatuses(ctx, d.probe.credentials, current, id)) == len(current.GetValidators(id).Members)
+	}
 	for _, process := range current.GetAllRecords().Processes {
-		if process.Host == d.host && (!d.hasNames || named[process.Name]) &&
-			(retired[process.Name] == nil || CheckListening(ctx, &process) == nil) {
+		if record := retired[process.Name]; process.Host == d.host && (!d.hasNames || named[process.Name]) &&
+			(record == nil || runsInFull(record.ID)) {
 			d.processes = append(d.processes, process)
 		}
 	}
-	d.probe, err = newProber(directory, current)
-	return d, err
+	return d, nil
 }
 
 // CountProcesses returns the number of the selected processes.

@@ -90,3 +90,17 @@ func TestPausedReplicaOfARetiredLedgerFailsNoRollingRestartOnAnotherHost(t *test
 		t.Fatalf("the PID of b-r1 is %d, expected %d, because its ledger has no quorum without it", pid, previousPID)
 	}
 }
+
+func TestRetiredLedgerThatRunsInPartFailsNoDrain(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t)
+	d.MustRun("ledger", "retire", "b")
+	current := d.LoadRegistry()
+	pausedHost := d.hosts[current.GetProcess("b-r4").Host]
+	pausedHost.PauseProcesses("b-r4")
+	defer pausedHost.ResumeProcesses("b-r4")
+	for _, name := range listReplicas("b") {
+		d.MustRun("host", "drain", current.GetProcess(name).Host)
+		d.MustRun("host", "resume", current.GetProcess(name).Host)
+	}
+}
