@@ -273,3 +273,12 @@ func mergeEqualQueues(statuses []Status) (merged []Status) {
 	}
 	return merged
 }
+
+// ClearDebts ends the debts at the rate limit of each link that isUnlimited.
+func (t *Table) ClearDebts(isUnlimited func(ir.LinkID) bool) {
+	for queue, l := range t.limiters {
+		if l.isFixed && isUnlimited(queue.Link) {
+			l.debts = debts{}
+		}
+	}
+}

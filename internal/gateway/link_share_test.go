@@ -120,3 +120,15 @@ func TestLowerRateLimitRevivesNoRepaidDebtAtANewLeader(t *testing.T) {
 	f.alpha.ResetAdmission(nil)
 	expectCode(t, f.submitAsAdministrator(send), "")
 }
+
+func TestRemovalOfARateLimitEndsTheDebtsAtIt(t *testing.T) {
+	f, send := newLimitedFixture(t, 2), newSizedSend(gamma, 0)
+	expectCode(t, f.submitAsAdministrator(repeatSend(1000, send)...), "")
+	f.reviseLink("beta", "gamma", func(link *registry.Link) { link.RateLimit = 0 })
+	f.Settle(10 * ir.Second)
+	f.reviseLink("beta", "gamma", func(link *registry.Link) { link.RateLimit = 2 })
+	expectCode(t, f.submitAsAdministrator(send), "")
+	f.Run(ir.Second)
+	f.alpha.ResetAdmission(nil)
+	expectCode(t, f.submitAsAdministrator(send), "")
+}

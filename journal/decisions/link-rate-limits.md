@@ -8,7 +8,9 @@ A first model tester found [four regressions](../bugs/limits/withheld-bursts-reg
 - Single messages with a short timeout expired behind their client's earlier burst, because a group is FIFO within its class of timeouts.
 
 A paced backlog needs the deadlines of new messages and of waiting ones in one order, which the scheduler's groups lack. Each fix so far had added a case, and one of them also made every ledger write four blocks per second.
-The old bug needs large transactions on a limited link, and is in 54749450. The new ones hit a steady client below its limit, so they are worse. The three expected failures of K44 are back, with a fourth for a lasting load.
+The old bug needs large transactions on a limited link, and is in 54749450. The new ones hit a steady client below its limit, so they are worse. One independent fix of those commits stays: the removal of a limit ends the debts at it (`TestRemovalOfARateLimitEndsTheDebtsAtIt`).
+After the undo, the second tester saw a congestion limit start without an overload in two single runs, and refuse nothing: at a stall of 1 s beside another source's large payloads, and during an outage's drain. Neither has a test.
+The three expected failures of K44 are back, with a fourth for a lasting load.
 
 ## Problem
 

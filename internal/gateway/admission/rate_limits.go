@@ -25,8 +25,17 @@ func (c *Controller) ChargeRateLimits(client string, sent []ir.MessageID) {
 	}
 }
 
-// RepayAppliedDebts follows a revision. The time before it repays at the former rate limits.
-func (c *Controller) RepayAppliedDebts() { c.appliedLimits.Advance(c.parts.Block.Time) }
+// RepayAppliedDebts follows a revision. The time before it repays at the former rate limits, and the removal of a limit
+// ends the debts at it.
+func (c *Controller) RepayAppliedDebts() {
+	c.appliedLimits.Advance(c.parts.Block.Time)
+	isUnlimited := func(link ir.LinkID) bool {
+		profile := c.parts.Block.Registry.GetProfile(link)
+		return profile == nil || profile.Link.RateLimit == 0
+	}
+	c.appliedLimits.ClearDebts(isUnlimited)
+	c.view.queues.limits.ClearDebts(isUnlimited)
+}
 
 func newRateLimitLoad(profile *registry.Profile, count float64) congestion.Load {
 	queue := congestion.Queue{Kind: congestion.KindRateLimit, Ledger: profile.From.ID, Link: profile.ID}
