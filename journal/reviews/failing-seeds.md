@@ -58,3 +58,15 @@ An exemption for the successors would have left their order unchecked by the aud
 With only that change the seed passes. Test: `TestOnlyAnAllowedExecutionSupersedesALostFailure`.
 
 Neither failure is a bug of the product or new: both parts of the checker were the same at 4201d2d8. The first 300 seeds with a rollback have the same coverage with and without the two changes, every count of an exemption included.
+
+## 10,000 seeds with a rollback
+
+Seeds 4 to 40,000 in steps of 4 ran in groups of 800, each on the newest commit, from 6248aa26 to 011fcf5b. So no one commit had them all, and 12 failed.
+
+| Seeds | Result |
+|---|---|
+| 13844, 16216, 20824 | Mistakes of the checker, described above |
+| 32788 | [Fixed](../bugs/retry/relapse-wait-repeats-on-each-dead-path.md) |
+| 17880 | [Open](../bugs/restore/honest-proposer-stays-removed.md) |
+| 7944, 11760, 32996 | [Open](../bugs/retry/channel-between-two-full-quotas.md) |
+| 35664, 36536, 38528, 38744 | `slow_settlement` with `full_application`, like 7944. They were not replayed |
