@@ -160,7 +160,7 @@ func (r *restoreRun) loadTargets(ctx context.Context) (err error) {
 		r.Rollout.Logf("%s is intact: %s.", path, file.Describe())
 	}
 	if len(ids) > 0 {
-		return ir.Errorf(ir.CodeInvalidArgument, "no --from has a backup of ledger %[1]s. If it is lost without one, first retire "+
+		return ir.Errorf(ir.CodeInvalidArgument, "no --from has a backup of ledger %[1]s. If it is lost without one and another ledger runs, first retire "+
 			"it with `hopgate ledger retire %[1]s --force`; if the sequencer is lost too, precede that by this command without --from",
 			r.current.GetLedgerName(ids[0]))
 	}

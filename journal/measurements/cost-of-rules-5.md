@@ -37,3 +37,18 @@ That machine's disk was fast, with 0.3 to 0.7 ms per write, so the runs show the
 | Padding to 4 KiB | No more bytes: 10.7 KB per message before, and 10.8 after. A write was whole pages already |
 | The committee's certificate | About 90 B of disk per message [calculated], and no signature check on a replica |
 | The raw clock | All reads of the monotonic clock have 0.9% of the CPU of 12 ledgers |
+
+## The fixes after 4201d2d8
+
+**They cost no latency or CPU that three runs can show, and about 2% more disk writes.** The commits alternated on 32 cores, with `scripts/benchmark.sh 30000 60s 15s --warmup 5s --no-wait-settled`, after one shorter run of 4201d2d8. Every audit was clean.
+
+| Commit | p50; p99; p99.9, ms | CPU under load, µs | Disk, B | I/O wait; stolen, % |
+|---|---|---|---|---|
+| 4201d2d8 | 90; 193; 281 | 611 | 11,636 | 10.7; 0.2 |
+| c09ed6a0 | 82; 209; 428 | 591 | 11,859 | 1.7; 1.4 |
+| 4201d2d8 | 86; 161; 202 | 562 | 11,623 | 10.7; 0.1 |
+| c09ed6a0 | 80; 152; 187 | 577 | 11,884 | 2.8; 0.9 |
+| 4201d2d8 | 83; 272; 513 | 561 | 11,687 | 2.5; 0.2 |
+| c09ed6a0 | 83; 207; 440 | 565 | 11,730 | 4.3; 0.4 |
+
+The bytes are probably the padding of data files and the certificates in optimistic batches, which were not measured apart. The [stalls on a slow disk](one-large-machine.md) had no fix.

@@ -59,3 +59,4 @@ Second readings of designs, code, promises and changed tests.
 - [Known bugs of 54749450 that had no test](bugs-without-a-test.md)
 - [The remedies of `health` for hangs and lockouts](remedies-of-hangs.md)
 - [Tests that changed after 4201d2d8, and their second readers](changed-tests-hangs-and-limits.md)
+- [The check of clients' requests after the fixes of hangs and limits](promise-check-hangs-and-limits.md)

@@ -23,6 +23,7 @@ The output names `c`. A forgotten file loses nothing: `ledger restore c --from F
 - Stopped ledgers with all their disks got a new incarnation, so their messages in flight needed `resolve`.
 - The restore could not finish while a ledger without a backup ran.
 
-The old bug is only an outage, and host bundles allow a manual sequence around it. A sound fix needs evidence that each such ledger has no disk, from every host.
+The old bug is only an outage. With host bundles a tester got around it once: `ledger restore a b c` in the operator's directory, a copy of `revisions`, `ledger restore a b --from` on each host, `skip-witness c`, `finish-restore a b`, that skip again, and `retire c --force`.
+A sound fix needs evidence that each such ledger has no disk, from every host.
 
 **Test.** `TestKnownIssueLossOfEveryLedgerNeedsEveryBackup`.
