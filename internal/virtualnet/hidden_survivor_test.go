@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/ledger/raftlog"
 	"github.com/fallowmere/hopgate/internal/storage/storagetest"
 	"github.com/fallowmere/hopgate/ir"
@@ -72,21 +71,28 @@ func TestSnapshotOfAWaitingLeaderDoesNotHideASurvivor(t *testing.T) {
 	}
 }
 
-func TestKnownIssueForcedVolumeSnapshotsDoNotWaitForASurvivor(t *testing.T) {
+func TestForcedVolumeSnapshotsWaitForASurvivor(t *testing.T) {
 	t.Parallel()
-	n := startPair(t, "committee")
-	n.exchangeMessages()
-	n.powerOff(n.listRelayers())
-	replicas := n.listReplicas(alpha)
-	snapshots := n.copyDisks(replicas[:3]...)
-	lost := n.saveMessage(alpha, "lost")
-	n.World.RunFor(time.Second)
-	n.powerOff(replicas)
-	n.isForced = true
-	n.restartFrom(snapshots)
-	isServing := n.World.RunUntil(func() bool { return n.GetLeader(alpha) != "" }, time.Minute)
-	knownissue.Expect(t, isServing && n.saveMessage(alpha, "other") == lost,
-		"a forced recovery from volume snapshots reuses the ID of a message that a stopped replica has")
+	for _, isSurvivorForced := range []bool{false, true} {
+		n := startPair(t, "committee")
+		n.exchangeMessages()
+		n.powerOff(n.listRelayers())
+		replicas := n.listReplicas(alpha)
+		snapshots := n.copyDisks(replicas[:len(replicas)-1]...)
+		last := n.saveMessage(alpha, "last")
+		n.World.RunFor(time.Second)
+		n.powerOff(replicas)
+		n.isForced = true
+		n.restartFrom(snapshots)
+		if n.World.RunUntil(func() bool { return n.GetLeader(alpha) != "" }, time.Minute) {
+			t.Fatalf("volume snapshots serve without the replica that has %v", last)
+		}
+		n.isForced = isSurvivorForced
+		n.Start(replicas[len(replicas)-1])
+		if next := n.saveMessage(alpha, "next"); next.Sequence != last.Sequence+1 {
+			t.Errorf("with isSurvivorForced=%t, the message after %v is %v", isSurvivorForced, last, next)
+		}
+	}
 }
 
 // Volume snapshots look like originals, so they wait for their witness in an ordinary term.

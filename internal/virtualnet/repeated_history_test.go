@@ -20,6 +20,7 @@ func TestOneOfTwoHistoriesWithTheSameTermsIsSetAside(t *testing.T) {
 				n.powerOff(replicas)
 				if n.isForced = isForced; isForced {
 					delete(disks, replicas[4])
+					n.lostReplicas = replicas[4:]
 				} else { // The hosts have the first restore's revision, and miss the second's.
 					n.signRestore(beta)
 					for _, name := range replicas {

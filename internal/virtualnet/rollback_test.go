@@ -104,7 +104,7 @@ func TestForcedRecoveryThatLosesBlocksStops(t *testing.T) {
 	n.exchangeMessages()
 	n.World.PowerOff(replicas[3])
 	n.World.PowerOff(replicas[4])
-	n.isForced = true
+	n.isForced, n.lostReplicas = true, replicas[3:]
 	n.restartFrom(disks)
 	n.requireStop()
 }

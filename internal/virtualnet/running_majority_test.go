@@ -164,7 +164,7 @@ func TestAbandonedSurvivorDoesNotEndTheWaitOfALaterLeader(t *testing.T) {
 	n.powerOff(slices.Concat(n.listRelayers(), n.listReplicas(alpha), n.listReplicas(gamma)))
 	n.World.Heal()
 	n.World.Partition([]string{survivor}, followers)
-	n.isForced = true
+	n.isForced, n.lostReplicas = true, []string{survivor}
 	n.restartFrom(disks)
 	n.World.RunFor(10 * time.Second)
 	n.World.Heal()

@@ -57,7 +57,7 @@ func newUpCommand(c *command.Context) *cobra.Command {
 	flags := addInitFlags(up)
 	options := addLaunchFlags(c, up, "ready")
 	up.Flags().BoolVar(&options.ForceRecovery, "force-recovery", false,
-		"let the started replicas recover from a majority of their ledger, or serve from copied disks; "+
+		"let the started replicas recover without those in --lost-replicas, or serve from copied disks; "+
 			"can lose final blocks if one of those disks is old")
 	up.Flags().StringSliceVar(&options.LostReplicas, "lost-replicas", nil,
 		"with --force-recovery: do not wait for these replicas, although only they may have the last final blocks")
@@ -83,6 +83,10 @@ func newUpCommand(c *command.Context) *cobra.Command {
 			result.WaitingForFirstStart
 		if count := result.Waiting - explainedCount; count > 0 {
 			c.Logf("%d replicas are waiting for other replicas of their ledgers.", count)
+			if options.ForceRecovery {
+				c.Logf("If one of those will never return, run `hopgate down` for the waiting replicas, and repeat this " +
+					"command with its name in --lost-replicas.")
+			}
 		}
 		if result.WaitingForFirstStart > 0 {
 			c.Logf("%d replicas are waiting: %s.", result.WaitingForFirstStart, deploy.DescribeFirstStart(result.EmptyLedgers))

@@ -86,22 +86,22 @@ func (r *Recovery) handlePollTimer() {
 	if now-r.loggedAt >= pollLogInterval {
 		r.loggedAt = now
 		r.env.Logger().Warn("recovery needs a leader, or answers from all members with most disks not empty; force it "+
-			"only if a member is gone for good, and name that member with --lost-replicas if other disks are empty or copies",
+			"only if a member is gone for good, with --force-recovery and that member's name in --lost-replicas",
 			"ledger", r.group.Ledger, "silent_members", r.getSilentMembers())
 	}
 	r.sendPolls()
 	r.lifecycle.HandlePoll()
 }
 
-// canForceRecovery reports whether a majority has answered, with data to continue from, and whether no silent
-// member that may return can have the only copy of a committed entry.
+// canForceRecovery reports whether a majority has answered, with data to continue from, and whether every silent
+// member is in LostReplicas. Any other may have the only copy of a committed entry.
 func (r *Recovery) canForceRecovery() bool {
 	_, floor, answerCount, emptyCount := r.summarizePoll()
 	if answerCount < r.group.Majority || emptyCount == answerCount && floor.Index == 0 {
 		return false
 	}
-	// A restore declares a rollback, so a disk that looks like an original may be a snapshot.
-	return r.getRestoreTerm() == 0 && r.hasEnoughOriginals() || !slices.ContainsFunc(r.group.Peers, func(peer *group.Member) bool {
+	// Originals do not end the wait, because a snapshot of a volume looks like one.
+	return !slices.ContainsFunc(r.group.Peers, func(peer *group.Member) bool {
 		return r.answers[peer.Index].round == 0 && !slices.Contains(r.config.LostReplicas, peer.Name)
 	})
 }

@@ -13,10 +13,7 @@ members, however long they take to start or to open their disks. `--lost-replica
 on the guess that its operator had accepted the loss. The manual promises the opposite. A forced replica that knows of a restore now waits for every member that is not named, also on snapshots that look like originals.
 `up` names a restored ledger's replicas that ran from its directory and have no data there, so the procedure on one machine needs no flag.
 
-**Not fixed.** Undeclared snapshots without a restore equal the originals of a group whose member is gone, for which the flag exists. Only a witness finds that rollback
-(`TestKnownIssueForcedVolumeSnapshotsDoNotWaitForASurvivor`).
-Take the snapshots at a power cut after which the fourth member never returns: the three replicas read the same bytes and hear the same silence, and must serve. If the flag always waited for unnamed members,
-it would do nothing for originals, and the same run would need `--lost-replicas` in both cases.
+Volume snapshots without a restore had the same bug for longer: see [their entry](forced-snapshots-skip-survivor.md).
 
 **Tests.** `TestForcedRecoveryWaitsForDiskThatMayHaveOnlyCopy`, `TestForcedRecoveryDoesNotWaitForLostReplicas`, `TestForcedRestoreWaitsForAnIntactSurvivor`, `TestForcedRestoreWaitsOnlyForAReplicaWithData`.
 

@@ -188,7 +188,7 @@ func TestBundlesRunAsSeparateHosts(t *testing.T) {
 func TestForcedRecoveryWithoutOneMember(t *testing.T) {
 	network := testnet.Start(t, testnet.Options{Topology: oneLedger})
 	network.MustRun("down", "a")
-	checkUp(t, network, deploy.UpResult{Started: 3}, "--force-recovery", "a-r1", "a-r2", "a-r3")
+	checkUp(t, network, deploy.UpResult{Started: 3}, "--force-recovery", "--lost-replicas", "a-r4", "a-r1", "a-r2", "a-r3")
 }
 
 func TestACorruptReplicaRecovers(t *testing.T) {

@@ -152,6 +152,30 @@ func TestForcedRestoreWaitsOnlyForAReplicaWithData(t *testing.T) {
 	f.requireNextID("a/b/inbox/10000000000001")
 }
 
+// The replicas start as on several hosts, and the one with the surviving disk is the last.
+func TestForcedVolumeSnapshotsContinueFromASurvivorThatStartsLast(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.requireExecution()
+	f.stopRelayers()
+	f.backUpDisks()
+	f.requireNextID("a/b/inbox/2")
+	survivor, snapshots := replicas[0], replicas[1:]
+	// A replica that sends a backup has stored every block.
+	f.runCommand("backup --ledger a --replica", survivor, "--output", filepath.Join(t.TempDir(), "a.backup"))
+	f.runCommand("down a")
+	for _, name := range snapshots {
+		f.RequireNoError(os.RemoveAll(f.Directory.GetDataDirectory(name)))
+		f.copyTree(filepath.Join(f.backupDirectory, name), f.Directory.GetDataDirectory(name))
+	}
+	f.SimulateVolumeSnapshots(snapshots...)
+	if result := f.Run(append([]string{"up", "--force-recovery"}, snapshots...)...); !strings.Contains(result.Stderr, "--lost-replicas") {
+		t.Errorf("up gives %+v, expected a wait that names --lost-replicas", result)
+	}
+	f.runCommand("up --force-recovery", survivor)
+	f.requireNextID("a/b/inbox/3")
+}
+
 func TestAwaitRestoreMarksVolumeSnapshots(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
