@@ -48,6 +48,9 @@ type Options struct {
 	OnProgress func(doneCount, totalCount int)
 	// OnWait, unless nil, is called from any goroutine with the reason for a wait of Up that may end by itself.
 	OnWait func(reason string)
+	// OnRetiredFailure, unless nil, is called from any goroutine with the error of a retired ledger's replica that was not
+	// started or restarted, if that does not fail the command.
+	OnRetiredFailure func(name string, err error)
 }
 
 // launcher starts the selected processes of one directory.
@@ -71,6 +74,9 @@ func newLauncher(directory netdir.Directory, options Options) (*launcher, error)
 	l.Timeout = cmp.Or(l.Timeout, defaultTimeout)
 	if l.OnProgress == nil {
 		l.OnProgress = func(int, int) {}
+	}
+	if l.OnRetiredFailure == nil {
+		l.OnRetiredFailure = func(string, error) {}
 	}
 	if l.Executable == "" {
 		if l.Executable, err = os.Executable(); err != nil {

@@ -1,7 +1,6 @@
 package deploy
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -131,10 +130,20 @@ func splitBatch(processes []registry.Process, groups map[string][]topology.Quoru
 func (l *launcher) restartWithoutQuorum(ctx context.Context, name string) error {
 	startCtx, cancel := context.WithTimeout(ctx, min(l.Timeout, stopTimeout+partialTimeout))
 	defer cancel()
-	if _, err := l.stopAndStart(startCtx, name, true); err != nil {
-		return cmp.Or(ctx.Err(), errNotRunning)
+	_, err := l.stopAndStart(startCtx, name, true)
+	if err == nil || errors.Is(err, errNotRunning) {
+		return err
 	}
-	return nil
+	return l.skipRetiredReplica(ctx, name, err)
+}
+
+// skipRetiredReplica reports err, the failure of the retired replica called name, and returns errNotRunning unless ctx has ended.
+func (l *launcher) skipRetiredReplica(ctx context.Context, name string, err error) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	l.OnRetiredFailure(name, err)
+	return errNotRunning
 }
 
 func (l *launcher) restartProcess(ctx context.Context, process *registry.Process, groups []topology.QuorumGroup) error {
@@ -154,7 +163,7 @@ func (l *launcher) restartProcess(ctx context.Context, process *registry.Process
 	}
 	unlock, err := l.lockGroups(ctx, process.Name, groups, isPermanent)
 	if isOptional && isPermanent(err) {
-		return cmp.Or(ctx.Err(), errNotRunning) // A retired ledger that serves only in part must not end the upgrade of the others.
+		return l.skipRetiredReplica(ctx, process.Name, err) // A retired ledger that serves only in part must not end the upgrade of the others.
 	}
 	if err != nil {
 		return err

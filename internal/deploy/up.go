@@ -165,11 +165,14 @@ func (l *launcher) startAll(ctx context.Context, stopped []registry.Process) (in
 	ledgers, optional := netdir.MapReplicasToLedgers(l.current), l.inspectOptionalReplicas(ctx)
 	err := forEach(l.processes, func(process registry.Process) error {
 		defer func() { l.OnProgress(int(doneCount.Add(1)), len(l.processes)) }()
+		stored, _ := runningChecks.Load(process.Name)
 		// Of a retired ledger, only a replica that has just started and can catch up is worth a wait.
 		if replica, isOptional := optional[process.Name]; isOptional && (!replica.canLedgerServe || !slices.Contains(stopped, process)) {
+			if err := stored.(func() error)(); err != nil {
+				l.OnRetiredFailure(process.Name, err)
+			}
 			return nil
 		}
-		stored, _ := runningChecks.Load(process.Name)
 		checkRunning := func() error { return cmp.Or(stored.(func() error)(), l.checkCertificate(process.Name)) }
 		ledger := ledgers[process.Name]
 		if ledger == nil {

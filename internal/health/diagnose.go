@@ -57,7 +57,7 @@ func Diagnose(observed Observation) []Finding {
 		)
 	}
 	return slices.Concat(processes, ledgers, links, evidence, traffic,
-		d.diagnoseVersions(), d.diagnosePlacement(), d.diagnoseHandover(), d.diagnoseOperatorCertificate(),
+		d.diagnoseVersions(), d.diagnosePendingLinks(), d.diagnosePlacement(), d.diagnoseHandover(), d.diagnoseOperatorCertificate(),
 		d.diagnoseUnprobedCertificates())
 }
 

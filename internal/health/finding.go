@@ -89,6 +89,7 @@ const (
 	CauseRegistryForked      Cause = "registry_forked"
 	CauseMixedReleases       Cause = "mixed_releases"
 	CauseVersionInactive     Cause = "version_inactive"
+	CauseActivationPending   Cause = "activation_pending"
 	CauseRotationUnconfirmed Cause = "rotation_unconfirmed"
 	CauseSharedHost          Cause = "shared_host"
 	CauseLinkFrozen          Cause = "link_frozen"

@@ -37,7 +37,7 @@ func (d *diagnosis) diagnoseHosts(hosts []string) Finding {
 		replacement += " --also-lost " + strings.Join(hosts[1:], ",")
 	}
 	d.hostOutage = newProblem(CauseHostDown, "no process of host %s answers", formatNames(hosts)).
-		setRemedy("check the network to it, and run "+strings.Repeat("%s, ", len(hosts)-1)+"%s there; if it is permanently lost, run "+
+		setRemedy("check the network to it, and run "+strings.Repeat("%s, ", len(hosts)-1)+"%s there, or start its containers; if it is permanently lost, run "+
 			replacement+"` in the operator's directory", starts...)
 	finding := Finding{Kind: KindProcess, Name: "host " + formatNames(hosts), Condition: Degraded, Problem: *d.hostOutage}
 	for _, process := range d.Registry.Records().Processes {

@@ -59,6 +59,17 @@ func readLocalState(directory netdir.Directory, process *registry.Process) (loca
 	return local
 }
 
+// newExternalProcessCheck returns a function that computes ProcessObservation.IsExternal.
+func newExternalProcessCheck(directory netdir.Directory, current *registry.Registry) func(*registry.Process) bool {
+	residency, err := directory.LoadResidency(current)
+	return func(process *registry.Process) bool {
+		if err == nil && directory.IsOperator() {
+			return !residency.IsHostResident(process)
+		}
+		return !directory.HasProcessRun(process.Name)
+	}
+}
+
 // readCertificateExpiry returns zero if keyDirectory, that of a process or a client, has no readable certificate.
 func readCertificateExpiry(keyDirectory string) time.Time {
 	path := filepath.Join(keyDirectory, keys.CredentialsFile)

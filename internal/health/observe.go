@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/internal/keys"
 	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/internal/probe"
 	"github.com/fallowmere/hopgate/internal/timeutil"
@@ -71,13 +72,15 @@ type LedgerObservation struct {
 type ProcessObservation struct {
 	probe.Result
 	Local LocalState
+	// IsExternal is set if the process does not run from the observer's directory, but from a bundle or a container's volume.
+	IsExternal bool
 }
 
 // Observer reads a network's state with one client's credentials.
 type Observer struct {
-	Client       *client.Client
-	directory    netdir.Directory
-	newTLSConfig func(processName string) *tls.Config
+	Client      *client.Client
+	directory   netdir.Directory
+	credentials *keys.Credentials
 	// refusals maps a ledger's name to the last result of ReadRefusals.
 	refusals sync.Map
 }
@@ -88,11 +91,13 @@ func NewObserver(directory netdir.Directory, network *client.Client) (*Observer,
 	if err != nil {
 		return nil, err
 	}
-	return &Observer{Client: network, directory: directory, newTLSConfig: secrets.Credentials.ClientConfig}, nil
+	return &Observer{Client: network, directory: directory, credentials: secrets.Credentials}, nil
 }
 
 // NewTLSConfig returns the configuration of a connection to the process processName.
-func (o *Observer) NewTLSConfig(processName string) *tls.Config { return o.newTLSConfig(processName) }
+func (o *Observer) NewTLSConfig(processName string) *tls.Config {
+	return o.credentials.ClientConfig(processName)
+}
 
 // ObserveNetwork observes every ledger and process once. It reads about maxClosedCount closed channels per ledger.
 func (o *Observer) ObserveNetwork(ctx context.Context, window time.Duration, maxClosedCount int) Observation {
@@ -123,7 +128,7 @@ func (o *Observer) ObserveNetwork(ctx context.Context, window time.Duration, max
 		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 		defer cancel()
 		timeutil.Sleep(ctx, slowDiskJobAge) // Fetch fails if ctx has ended.
-		return probe.Fetch(ctx, process.Address, o.newTLSConfig(process.Name)).Replica.OldestDiskJobAge
+		return probe.Fetch(ctx, process.Address, o.NewTLSConfig(process.Name)).Replica.OldestDiskJobAge
 	})
 	return observed
 }
@@ -202,11 +207,10 @@ func (o *Observer) ReadRefusals(ctx context.Context, name string) ([]client.Refu
 }
 
 func (o *Observer) observeProcesses(ctx context.Context) map[string]ProcessObservation {
-	processes := o.Client.Registry().Records().Processes
-	return collectByName(processes, processConcurrency, func(process registry.Process) (string, ProcessObservation) {
-		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-		defer cancel()
-		observed := ProcessObservation{Result: *probe.Fetch(ctx, process.Address, o.newTLSConfig(process.Name))}
+	current := o.Client.Registry()
+	isExternal := newExternalProcessCheck(o.directory, current)
+	return collectByName(current.Records().Processes, processConcurrency, func(process registry.Process) (string, ProcessObservation) {
+		observed := ProcessObservation{Result: *o.fetchReport(ctx, &process, current.Revision()), IsExternal: isExternal(&process)}
 		if observed.Err != nil {
 			observed.Local = readLocalState(o.directory, &process)
 		}

@@ -26,7 +26,9 @@ const (
 
 	installationRemedy = "run `hopgate bundle --host HOST --output DIRECTORY`, " +
 		"and copy processes/ and revisions/ to that host"
-	renewalRemedy = "run %s in the operator's directory; for a host with a bundle, also " + installationRemedy
+	// containerRemedy follows a remedy with up. Only a container's own volume shows that the process runs in one.
+	containerRemedy = "; if a process runs in a container, restart that container instead of `down` and `up`"
+	renewalRemedy   = "run %s in the operator's directory; for a host with a bundle, also " + installationRemedy
 )
 
 // processSymptom is a process's problem without its name, so that processes with equal symptoms share a finding.
@@ -172,27 +174,29 @@ func (d *diagnosis) addHostsToRemedy(problem *Problem, symptom processSymptom, n
 		host := d.Registry.GetProcess(name).Host
 		namesByHost[host] = append(namesByHost[host], name)
 	}
-	isStart := func(arguments []string) bool { return arguments[0] == "up" }
-	if len(namesByHost) == 1 || !slices.ContainsFunc(problem.Commands, isStart) {
-		if hosts := d.listRemoteHosts(names); len(hosts) > 0 {
-			problem.Remedy += " (host " + formatNames(hosts) + ")"
+	hasStart := slices.ContainsFunc(problem.Commands, func(arguments []string) bool { return arguments[0] == "up" })
+	if len(namesByHost) > 1 && hasStart {
+		var remedies []string
+		problem.Commands = nil
+		for _, host := range slices.Sorted(maps.Keys(namesByHost)) {
+			part := symptom.describe(namesByHost[host])
+			remedies = append(remedies, part.Remedy+" (host "+host+")")
+			problem.Commands = append(problem.Commands, part.Commands...)
 		}
-		return
+		problem.Remedy = strings.Join(remedies, "; ")
+	} else if hosts := d.listRemoteHosts(names); len(hosts) > 0 {
+		problem.Remedy += " (host " + formatNames(hosts) + ")"
 	}
-	var remedies []string
-	problem.Commands = nil
-	for _, host := range slices.Sorted(maps.Keys(namesByHost)) {
-		part := symptom.describe(namesByHost[host])
-		remedies = append(remedies, part.Remedy+" (host "+host+")")
-		problem.Commands = append(problem.Commands, part.Commands...)
+	if hasStart && slices.ContainsFunc(names, func(name string) bool { return d.Processes[name].IsExternal }) {
+		problem.Remedy += containerRemedy
 	}
-	problem.Remedy = strings.Join(remedies, "; ")
 }
 
 func (d *diagnosis) listRemoteHosts(names []string) (hosts []string) {
 	for _, name := range names {
 		process := d.Registry.GetProcess(name)
-		if !netdir.IsLoopback(process.Address) && !slices.Contains(hosts, process.Host) {
+		isRemote := d.Processes[name].IsExternal || !netdir.IsLoopback(process.Address)
+		if isRemote && !slices.Contains(hosts, process.Host) {
 			hosts = append(hosts, process.Host)
 		}
 	}
@@ -307,13 +311,15 @@ func classifyProbeFailure(observed *ProcessObservation) processSymptom {
 	case observed.IsConnected && errors.Is(observed.Err, os.ErrDeadlineExceeded):
 		return newOutage(CauseUnresponsive,
 			"it is running and its port is open, but it is paused, blocked or starved of CPU")
+	case errors.Is(observed.Err, errProbeLimit):
+		return processSymptom{cause: CauseOverloaded, detail: "runs, but gives this client no report: " + errProbeLimit.Error()}
 	case !observed.CertificateExpiry.IsZero() && errors.Is(observed.Err, io.EOF):
 		detail := "runs, but gives no report: this client is revoked, replaced or unknown to it"
 		return processSymptom{cause: CauseUnauthorized, detail: detail}
 	case !errors.Is(observed.Err, syscall.ECONNREFUSED):
 		return newOutage(CauseUnreachable, observed.Err.Error())
 	case local.PID != 0:
-		return newOutage(CauseRecovering, "it is starting, and has not opened its ports yet")
+		return newOutage(CauseRecovering, "it is starting or stopping, and its ports are closed")
 	case local.IsDiskFull:
 		return newOutage(CauseDiskFull, "it is not running, and its disk has no space left")
 	case local.IsDataMissing:

@@ -37,6 +37,23 @@ func (d *diagnosis) diagnoseVersions() (findings []Finding) {
 	return findings
 }
 
+// diagnosePendingLinks returns a finding while added links wait for their activation. Its condition is OK, as in diagnoseVersions.
+func (d *diagnosis) diagnosePendingLinks() []Finding {
+	var names []string
+	for _, link := range d.Registry.Records().Links {
+		if link.Pending && !link.Removed {
+			names = append(names, d.Registry.FormatLink(link.ID))
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	problem := newProblem(CauseActivationPending, "added and not activated: %s; a send without another path fails with no_path", formatNames(names)).
+		setRemedy("once every host has its new keys and runs its new processes, run %s in the operator's directory",
+			"registry resume --keys-installed")
+	return []Finding{{Kind: KindRegistry, Name: "links", Condition: OK, Problem: *problem}}
+}
+
 // diagnoseHandover returns a finding while a rotation of the operator keys lacks its confirmation.
 func (d *diagnosis) diagnoseHandover() []Finding {
 	if !d.Registry.HasProvisionalHandover() {

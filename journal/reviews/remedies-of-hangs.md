@@ -24,7 +24,9 @@ The findings of a script's own clean-up are left out.
 | `typescript-upgrade-has-no-working-order` | Not sampled. It has the state of the previous row | The script runs `registry activate-rules` | Works |
 | `ledger-added-during-upgrade-blocks-it` | `ledger first-start`; for the replicas, "it cannot recover" | Followed, before and after the fix | **Failed, and is [fixed](../bugs/health/new-ledger-has-wrong-remedies.md)** |
 
-## Seen and not fixed
+## Also seen
+
+The first three are [fixed](../bugs/health/remedies-for-stopping-and-contained-processes.md).
 
 - `health` cannot tell that a stopped process ran in a container. It names the process's host only if that has no loopback address.
 - A link of an added ledger that waits for `registry resume --keys-installed` has no finding, and a send fails with `no_path`, which says "add a link". `ledger add` names the step.

@@ -16,6 +16,9 @@ func addLaunchFlags(c *command.Context, target *cobra.Command, verb string) *dep
 	options := &deploy.Options{OnProgress: func(doneCount, totalCount int) {
 		c.ShowProgress("%d of %d processes %s", doneCount, totalCount, verb)
 	}}
+	options.OnRetiredFailure = func(name string, err error) {
+		c.Logf("warning: %s, a replica of a retired ledger, is not %s: %v", name, verb, err)
+	}
 	target.Flags().StringVar(&options.Host, "host", "", "only the processes of this host")
 	target.Flags().DurationVar(&options.Timeout, "timeout", 2*time.Minute, "longest wait for readiness")
 	target.ValidArgsFunction = c.CompleteProcessNames

@@ -5,6 +5,7 @@ package operator_test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/fallowmere/hopgate/internal/deploy"
@@ -48,7 +49,10 @@ func TestRetiredLedgerWithLostDisksFailsNoUpOrRollingRestart(t *testing.T) {
 		}
 	}
 	requireFailure(t, network.Run("up", "b-r1"), "b-r1 stopped")
-	network.MustRun("up")
+	const expected = "warning: b-r1, a replica of a retired ledger, is not ready: b-r1 stopped"
+	if result := network.Run("up"); result.ExitCode != 0 || !strings.Contains(result.Stderr, expected) {
+		t.Errorf("the result is %+v, expected exit code 0 and %q", result, expected)
+	}
 }
 
 func TestPausedReplicaOfARetiredLedgerFailsNoUpOrRollingRestart(t *testing.T) {
