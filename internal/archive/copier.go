@@ -196,7 +196,7 @@ func (c *copier) skipPrunedRecords(pruned Gap, fetchCheckpoints func() (checkpoi
 func (c *copier) rebuildEarlierIndexes() {
 	for incarnation := range c.incarnation {
 		segments, err := listSegments(c.getDirectory(incarnation))
-		if err = errors.Join(err, rebuildIndexes(segments[:max(len(segments)-1, 0)])); err != nil {
+		if err = errors.Join(err, rebuildIndexes(segments[:max(len(segments)-1, 0)], c.warn)); err != nil {
 			c.warn("cannot rebuild an index of incarnation %d: %v", incarnation, err)
 		}
 	}

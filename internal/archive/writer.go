@@ -45,7 +45,10 @@ func openWriter(directory string, segmentSize int64, firstRetained uint64, warn 
 		return w, nil
 	}
 	w.segment = segments[len(segments)-1]
-	if err := rebuildIndexes(segments[:len(segments)-1]); err != nil {
+	if err := rebuildIndexes(segments[:len(segments)-1], warn); err != nil {
+		return nil, err
+	}
+	if err := w.segment.repairHeader(warn); err != nil {
 		return nil, err
 	}
 	scan, err := w.segment.scanRecords()
@@ -88,10 +91,13 @@ func (w *writer) truncateTail(scan segmentScan, warn func(format string, argumen
 	return w.file.Truncate(w.size)
 }
 
-func rebuildIndexes(sealed []segment) error {
+func rebuildIndexes(sealed []segment, warn func(format string, arguments ...any)) error {
 	for _, current := range sealed {
 		if _, err := os.Stat(current.getPath(indexSuffix)); !errors.Is(err, fs.ErrNotExist) {
 			continue
+		}
+		if err := current.repairHeader(warn); err != nil {
+			return err
 		}
 		scan, err := current.scanRecords()
 		if err == nil && !scan.isDamaged {

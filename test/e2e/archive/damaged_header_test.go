@@ -26,4 +26,9 @@ func TestDamagedHeaderHidesNoLaterProof(t *testing.T) {
 			f.expectProof("journey", id, "--archive", f.output)
 		}
 	}
+	ids = append(ids, f.sendMessage(1))
+	f.MustRun("archive", "--output", f.output, "--ledger", "B")
+	for _, id := range ids {
+		f.expectProof("journey", id, "--archive", f.output)
+	}
 }
