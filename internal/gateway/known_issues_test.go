@@ -42,3 +42,27 @@ func TestKnownIssueDeadArchiverExpiresMessages(t *testing.T) {
 	f.Settle(2 * ir.Minute)
 	knownissue.Expect(t, f.getVerdict(id) == ir.VerdictExpired, "a ledger decides nothing while its history is full")
 }
+
+func TestKnownIssueDeferredMessageExpiresBehindThoseOfAnotherClient(t *testing.T) {
+	t.Parallel()
+	getVerdict := func(otherCount int) ir.Verdict {
+		f, send := newSeededFixture(t, 1), newScriptSend("", "await:room")
+		for range 2 {
+			f.alpha.Send(otherCount/2, newScriptSend("", "await:never"))
+		}
+		// The source resends a client's oldest waiting message with the same options, which runs it out of turn.
+		oldest := newScriptSend("", "await:never")
+		oldest.Timeout, send.Timeout = 30*ir.Second, 30*ir.Second
+		expectCode(t, f.executeAsUser(oldest), "")
+		expectCode(t, f.executeAsUser(send), "")
+		stream := ir.Stream{Source: f.alpha.ID, Destination: beta, Application: "script"}
+		id := ir.MessageID{Stream: stream, Sequence: uint64(otherCount) + 2}
+		f.Run(5 * ir.Second)
+		expectEqual(t, "the deferral's reason", f.beta.GetDestinationStatus(id).DeferralReason, "key room is not set")
+		f.callScript(f.beta, "set:room")
+		f.RunUntil(ir.Minute, "the verdict", func() bool { return f.getVerdict(id) != 0 })
+		return f.getVerdict(id)
+	}
+	expectEqual(t, "the verdict behind 100 deferred messages", getVerdict(100), ir.VerdictExecuted)
+	knownissue.Expect(t, getVerdict(6000) == ir.VerdictExpired, "a message that could run waits behind 6,000 that keep deferring")
+}

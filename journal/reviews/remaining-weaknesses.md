@@ -1,6 +1,6 @@
 # Weaknesses that remain under rules version 3
 
-This page records the state at rules version 3: why some shown bugs stayed, and which suspicions nobody had reproduced. Later releases have fixed several of both.
+This page records the state at rules version 3: why some shown bugs stayed, and which suspicions nobody had reproduced. Later releases have fixed several of both: see the [verdicts](false-statements-of-the-manual.md).
 The bugs that are open today are the [known issues](../../README.md#known-issues).
 
 ## Shown, and not fixed
