@@ -21,6 +21,7 @@ Model testers reported these on 54749450. A model that had written none of the [
 | The specification leaves open a receipt's checkpoint digest, the place of L1 and L2, and what is replaceable | Each is stated | The specification alone |
 | It leaves open the incarnation of a height, the range of `gaps`, and the encoding of a history | Each is stated | Read |
 | It lacks the delivery with a certificate of rules version 5 (found in this check) | **Added** | Read |
+| A restore activates "the newest rules" (found in this check) | **Corrected:** it activates version 4, and never 5 | Read |
 | The simulator's page says that a seed fails | Corrected earlier | The page |
 | The README points to a second list of weaknesses | **Removed.** The following rows are what that list had | |
 | A failed migration, retained digests, failed sequences, a dead archiver, lost refusal counts, a block that only a follower has | Open, each with a row and a test | The README |
