@@ -39,7 +39,7 @@ func (f *File) inspectDisk(path, replica string, isForced bool) (isKept, isOrigi
 	if isUsable := err == nil && !summary.HasLostData; !isUsable || isForced {
 		return false, false, nil
 	}
-	isOriginal = comparison.HasBackup && !summary.IsCopy && ledger.CanServeInTerm(summary.Term)
+	isOriginal = comparison.HasBackup && !summary.IsCopy && summary.Term > 0 && ledger.CanServeInTerm(summary.Term)
 	return comparison.HasBackup, isOriginal, f.checkReplaceable(path, comparison)
 }
 

@@ -85,9 +85,9 @@ func (l *HostLoss) inspectLedger(ctx context.Context, record *registry.Ledger) (
 	if len(lost) == 0 {
 		return false, nil
 	}
-	var silent, outdated, damaged []string
-	// neverMovedCount counts the silent members that no replacement has given an empty disk.
-	currentCount, neverMovedCount, majority := 0, 0, (len(lost)+len(survivors))/2+1
+	// neverMoved has the silent members whose data no replacement discards at their next start.
+	var silent, neverMoved, outdated, damaged []string
+	currentCount, majority := 0, (len(lost)+len(survivors))/2+1
 	for _, name := range survivors {
 		process := l.current.GetProcess(name)
 		status, err := retrySlowProbe(ctx, process, func() (netdir.ReplicaStatus, error) { return l.probe.getStatus(ctx, process) })
@@ -95,7 +95,7 @@ func (l *HostLoss) inspectLedger(ctx context.Context, record *registry.Ledger) (
 		case err != nil:
 			silent = append(silent, name+" on host "+process.Host)
 			if process.Generation == 0 {
-				neverMovedCount++
+				neverMoved = append(neverMoved, name)
 			}
 		case status.State != string(ledger.RoleRecovering) && !status.AwaitsRestore:
 			currentCount++
@@ -109,13 +109,14 @@ func (l *HostLoss) inspectLedger(ctx context.Context, record *registry.Ledger) (
 	switch {
 	case currentCount >= majority:
 		return false, nil
-	case isRetired && len(silent) > 0 && len(survivors)-len(damaged)-len(silent)+neverMovedCount >= majority:
+	case isRetired && len(silent) > 0 && len(survivors)-len(damaged)-len(silent)+
+		CountOriginalDisks(ctx, l.probe.credentials, l.current, neverMoved, DiskQuery{}) >= majority:
 		return false, nil // It need not run while a majority keeps its data.
 	case len(survivors) < majority:
 		return false, ir.Errorf(ir.CodeUnavailable, "ledger %s has no majority without %s", record.Name, strings.Join(lost, ", "))
 	case isRetired && len(silent) > 0:
-		return false, ir.Errorf(ir.CodeUnavailable, "the retired ledger %s could lose its data, because replicas that have moved may "+
-			"still have empty disks, and %s do not answer; run `hopgate up %[1]s` on its hosts, and repeat the command",
+		return false, ir.Errorf(ir.CodeUnavailable, "the retired ledger %s could lose its data, because %s do not answer, "+
+			"and too few of their hosts report an original disk; run `hopgate up %[1]s` on its hosts, and repeat the command",
 			record.Name, strings.Join(silent, ", "))
 	case len(silent) > 0:
 		return false, ir.Errorf(ir.CodeUnavailable, "ledger %s also needs %s; start that host or, if it is permanently lost "+

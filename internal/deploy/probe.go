@@ -113,6 +113,12 @@ func (p *prober) sendBody(
 ) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
+	return p.sendWithoutTimeout(ctx, method, replica, path, requestBody)
+}
+
+func (p *prober) sendWithoutTimeout(
+	ctx context.Context, method string, replica *registry.Process, path string, requestBody []byte,
+) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, method, "https://"+replica.APIAddress+path, bytes.NewReader(requestBody))
 	if err != nil {
 		return nil, err

@@ -12,7 +12,7 @@ import (
 const BackupPath = "/backup"
 
 // DiskQueryPath is the path on a replica's API address at which OperatorTool asks whether the disk of a stopped replica
-// in the same directory makes a restore needless.
+// in the same directory is an original.
 const DiskQueryPath = "/disk-query"
 
 func (d Directory) getBackupTimePath(replica string) string {

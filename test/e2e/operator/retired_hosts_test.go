@@ -58,6 +58,29 @@ func TestReplacementRefusesToEndangerAStoppedRetiredLedger(t *testing.T) {
 	requireOutput(t, d.Run("inbox", "--ledger", "b"), id, "")
 }
 
+func TestReplacementChecksTheDisksOfAStoppedRetiredLedger(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t)
+	id := d.sendMessage()
+	d.MustRun("ledger", "retire", "b")
+	d.runOnHosts("down", "b")
+	old, rebuilt := d.LoadRegistry().GetProcess("b-r4").Host, d.getHost("b-r1")
+	d.hosts[old].MustRun("down", "--host", old)
+	delete(d.hosts, old)
+	replace := []string{"host", "replace", old, "spare", "--address", "127.0.0.1", "--dry-run"}
+	d.MustRun(replace...)
+
+	rebuilt.WipeReplica("b-r1")
+	requireFailure(t, d.Run(replace...), "the retired ledger b could lose its data")
+	rebuilt.Run("up", "b", "--timeout", "1s") // It creates an empty disk, and has no peer to fill it.
+	rebuilt.MustRun("down", "b")
+	requireFailure(t, d.Run(replace...), "the retired ledger b could lose its data")
+
+	d.startHostsConcurrently("b")
+	d.replaceHost(old, "spare")
+	requireOutput(t, d.Run("inbox", "--ledger", "b"), id, "")
+}
+
 func TestDrainKeepsTheQuorumOfARetiredLedgerUnlessItRunsInPart(t *testing.T) {
 	t.Parallel()
 	d := startDeployment(t)
