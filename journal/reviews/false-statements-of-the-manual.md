@@ -33,6 +33,7 @@ Model testers reported these on 54749450. A model that had written none of the [
 | Lookups beside `archive --follow` report an incomplete archive | Not reproduced. A lookup now knows the synced index | Run: 0 of 1,095 at 300 messages/s, where 5 of 1,809 had |
 | The archiver exits for a damaged first line | **Occurred, and is [fixed](../bugs/archive/damaged-first-line-stops-the-archiver.md)** | `TestWriterContinuesASegmentWithADamagedFirstLine` |
 | A client's deferred messages wait behind another's | **Occurs, and can expire them. It is [open](../bugs/applications/deferred-message-expires-behind-others.md), and now has a row** | `TestKnownIssueDeferredMessageExpiresBehindThoseOfAnotherClient` |
+| `health` prints separate `ledger restore` commands for ledgers that need one together | It prints separate ones for two stopped ledgers, and they work | Run: once with the sequencer among the two, and once without |
 | The other leads of [that list](remaining-weaknesses.md#leads-that-nobody-has-followed) | Not run. One was shown, on unreleased builds only | |
 | [Five open weaknesses](open-weaknesses.md) | Fixed, or they have a row. The delay by forged transit packets is within the trust model | The README, [verdicts](trust-model-verdicts.md) |
 | [Bugs that had no test](bugs-without-a-test.md) | Each open one has a row, and all but the one of 160 machines have a test | The README |
