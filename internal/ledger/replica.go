@@ -78,8 +78,9 @@ func NewReplica(env actor.Environment, config Config) *Replica {
 		EndMemberLoss: config.EndMemberLoss, SaveDroppedBlocks: config.SaveDroppedBlocks,
 	}, recovery.Lifecycle{
 		Suspend: r.suspend, OpenSession: r.openSession, JoinRaft: r.startRaft, GetIncarnations: r.getIncarnations,
-		GetTermSpans: func() raftlog.TermSpans { return r.termSpans },
-		HandlePoll:   func() { r.diskWitness.StartRound() },
+		GetTermSpans:  func() raftlog.TermSpans { return r.termSpans },
+		HandlePoll:    func() { r.diskWitness.StartRound() },
+		PrepareReplay: r.prepareReplay,
 	})
 	r.permits = permit.NewGate(config.Ledger, config.RestorePermits, permit.Restores{
 		GetIncarnations: r.getIncarnations, CheckUnprovenBlocks: r.checkUnprovenBlocks,
@@ -218,6 +219,9 @@ func (r *Replica) advance() (hasMoreWork bool) {
 	r.permits.EnterIncarnation()
 	applied := recovery.ApplyProgress{Height: r.applied.Height, HasReached: r.hasReached, IsDisputed: r.digests.IsDisputed()}
 	if r.recovery.Update(r.clock, applied) {
+		if r.config.BuildRecord != nil {
+			r.config.BuildRecord.MarkComplete()
+		}
 		r.notifyWatchers()
 	}
 	r.confirmDeferredReads()

@@ -80,6 +80,13 @@ func (r *Replica) openSession() {
 	r.replay = digest.NewReplayGuard(r.config.LastResult, log)
 }
 
+// prepareReplay fails the process if neither its last result nor a running majority could refute a wrong replay of the log.
+func (r *Replica) prepareReplay(hasRunningMajority bool) {
+	if r.config.BuildRecord != nil {
+		eventloop.CheckError(r.config.BuildRecord.AdoptBuild(!hasRunningMajority && r.log.GetLast().Index > r.applied.Index))
+	}
+}
+
 // startSession replaces the session by loaded, which has what comes from the disk, with new parts.
 func (r *Replica) startSession(loaded session, hardState storage.HardState) {
 	r.session = loaded

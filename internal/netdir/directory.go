@@ -81,6 +81,9 @@ func (d Directory) GetBlockedPath(name string) string { return d.join("run", nam
 // GetLastResultPath returns the path of the digest of the last block that a replica has applied.
 func (d Directory) GetLastResultPath(name string) string { return d.join("run", name+".result") }
 
+// GetBuildPath returns the path of the hash of the executable that a replica runs, or ran until it failed.
+func (d Directory) GetBuildPath(name string) string { return d.join("run", name+".build") }
+
 // GetClockPath returns the path of a process's wall clock offset, a duration such as "-5s", which
 // it reads on SIGUSR2.
 func (d Directory) GetClockPath(name string) string { return d.join("run", name+".clock") }

@@ -18,6 +18,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/gateway"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/ledger/digest"
 	"github.com/fallowmere/hopgate/internal/ledger/schedule"
 	"github.com/fallowmere/hopgate/internal/linkstate"
 	"github.com/fallowmere/hopgate/internal/metrics"
@@ -58,10 +59,11 @@ func (n *node) runReplica(ctx context.Context, limits resources) (err error) {
 		return fmt.Errorf("open the API port: %w", err)
 	}
 	defer listener.Close()
-	lastResult, err := mapLastResult(n.Directory.GetLastResultPath(n.Name))
+	lastResult, err := n.openLastResult()
 	if err != nil {
 		return err
 	}
+	defer func() { err = errors.Join(err, lastResult.Close()) }()
 	var replica *ledger.Replica
 	if err := n.startTransport(func(env actor.Environment) actor.Actor {
 		replica = n.newReplica(env, record, disk, lastResult)
@@ -117,7 +119,7 @@ func (n *node) openGateway(
 	}, store)
 }
 
-func (n *node) newReplica(env actor.Environment, record *registry.Ledger, disk storage.Disk, lastResult []byte) (replica *ledger.Replica) {
+func (n *node) newReplica(env actor.Environment, record *registry.Ledger, disk storage.Disk, last *lastResult) (replica *ledger.Replica) {
 	current := n.newest.Load()
 	savedTime, awaitsClockSync := n.loadSavedTime()
 	return ledger.NewReplica(env, ledger.Config{
@@ -126,7 +128,8 @@ func (n *node) newReplica(env actor.Environment, record *registry.Ledger, disk s
 		SavedTime: savedTime, AwaitsClockSync: awaitsClockSync, MaxMonotonicLead: monotonic.MaxLead,
 		Disk: disk, Keyring: n.Directory.GetProcessKeyring(n.Name), Verifier: n.signatures, ForceRecovery: n.ForceRecovery,
 		LostReplicas: n.LostReplicas, RestorePermits: n.newRestorePermits(record.Name), SaveDroppedBlocks: n.saveDroppedBlocks,
-		GetMemberLoss: n.getMemberLoss, EndMemberLoss: n.endMemberLoss, IsDrained: n.isDrained.Load, LastResult: lastResult,
+		GetMemberLoss: n.getMemberLoss, EndMemberLoss: n.endMemberLoss, IsDrained: n.isDrained.Load,
+		LastResult: last.memory[:digest.LastResultSize], BuildRecord: last,
 		Open: func(store statemachine.Store) (statemachine.Machine, error) {
 			machine, err := n.openGateway(record.ID, current, store)
 			if err != nil {

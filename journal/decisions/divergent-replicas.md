@@ -61,7 +61,7 @@ After a crash of all replicas, uptime says nothing, and if all four replay with 
 
 The replica then never holds a state that contradicts its own earlier answer, and the earlier build brings it back. A record whose entry is not in the log is ignored, which covers an emptied disk, a snapshot and a restore.
 `TestReplayByAnEditedBuildChangesNoConfirmedResult` failed without it. **Left:** a power loss can lose up to 30 s of that file, and a sync per block would double the disk's operations.
-`TestKnownIssueEditedBuildChangesAResultAfterAPowerLoss` shows that.
+[A record of the build](../bugs/applications/edited-build-after-a-power-loss.md) closed that later, with a narrow form of the refusal below.
 
 No rule closes that for free. If nothing durable follows a block's execution before its answer, then after a power loss the disks are the same whichever result was given. A new build then either replays unchecked, or is refused unchecked.
 So the choices are a third write in series before each answer, where the second already [triples p99 on a slow disk](../measurements/one-large-machine.md), or an outage for every upgrade that a power loss interrupts.

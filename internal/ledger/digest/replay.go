@@ -12,6 +12,15 @@ import (
 // LastResultSize is the length of the memory of a ReplayGuard.
 const LastResultSize = 48
 
+// BuildRecord knows which build has applied the blocks whose results a power loss can take from a ReplayGuard's memory.
+type BuildRecord interface {
+	// AdoptBuild durably records this process's build, and precedes its first block. With needsLastResult, it
+	// fails if the memory may lack a result of another build.
+	AdoptBuild(needsLastResult bool) error
+	// MarkComplete is called once this process has applied every block that an earlier one can have applied.
+	MarkComplete()
+}
+
 // lastResult identifies the newest block that a replica has applied, and has the Summary after it.
 type lastResult struct{ term, index, time, height, digest uint64 }
 

@@ -116,6 +116,16 @@ func (r *Recovery) getSilentMembers() (names []string) {
 	return names
 }
 
+// countCurrentPeers returns how many peers were current at their last answer to the poll.
+func (r *Recovery) countCurrentPeers() (count int) {
+	for _, answer := range r.answers {
+		if answer.isCurrent {
+			count++
+		}
+	}
+	return count
+}
+
 func (r *Recovery) receivePoll(peer *group.Member, reader *wire.Reader) error {
 	round, isFenceAsked := reader.Uint(), reader.Bool()
 	if err := reader.Finish(); err != nil {

@@ -61,6 +61,8 @@ type Lifecycle struct {
 	GetTermSpans func() raftlog.TermSpans
 	// HandlePoll follows each repeat of a poll that has not ended.
 	HandlePoll func()
+	// PrepareReplay precedes JoinRaft. hasRunningMajority is set if a majority takes part in Raft without this replica.
+	PrepareReplay func(hasRunningMajority bool)
 }
 
 // Recovery decides when a replica may take part in Raft, when it is current, and when its data must be set aside.
@@ -241,6 +243,7 @@ func (r *Recovery) receiveFence(reader *wire.Reader) error {
 }
 
 func (r *Recovery) joinGroup(proof string, term uint64, floor raftlog.Position) {
+	r.lifecycle.PrepareReplay(proof == "fence" || r.countCurrentPeers() >= r.group.Majority)
 	r.env.Logger().Info("joining the group", "ledger", r.group.Ledger, "proof", proof, "term", term,
 		"floor_index", floor.Index, "last_index", r.log.GetLast().Index)
 	r.pollTimer.Stop()

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/testnet"
 	"github.com/fallowmere/hopgate/test/e2e/applications/countertest"
 )
@@ -87,6 +86,39 @@ func TestReplayByAnEditedBuildChangesNoConfirmedResult(t *testing.T) {
 	}
 }
 
-func TestKnownIssueEditedBuildChangesAResultAfterAPowerLoss(t *testing.T) {
-	knownissue.ExpectRace(t, replayWithEditedBuild(t, true).Sum != 1, "a replay with an edited handler changes a confirmed result")
+func TestEditedBuildChangesNoResultAfterAPowerLoss(t *testing.T) {
+	if summary, expected := replayWithEditedBuild(t, true), (countertest.Summary{Version: 1, KeyCount: 1, Sum: 1}); summary != expected {
+		t.Errorf("beta has the state %+v, expected %+v", summary, expected)
+	}
+}
+
+func TestUpgradeWorksAfterACrash(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, counterOptions)
+	builds := []string{network.Executable, testnet.BuildBinary(t, counterPackage+"2")}
+	replicas := []string{"beta-r1", "beta-r2", "beta-r3", "beta-r4"}
+	directory := network.Directory
+	for index, step := range []struct {
+		name           string
+		failedReplicas []string
+		deletedPaths   []func(name string) string
+	}{
+		{"a crash of all replicas", replicas, nil},
+		{"a power loss of all, and the deletion that the error names", replicas,
+			[]func(string) string{directory.GetLastResultPath, directory.GetBuildPath}},
+		{"a power loss of one replica", replicas[:1], []func(string) string{directory.GetLastResultPath}},
+	} {
+		network.MustRun("call", "--ledger", "beta", "--app", countertest.Name, "--input", "{}")
+		network.MustRun(append([]string{"chaos", "kill"}, step.failedReplicas...)...)
+		for _, name := range step.failedReplicas {
+			for _, getPath := range step.deletedPaths {
+				requireNoError(t, os.Remove(getPath(name)))
+			}
+		}
+		network.Executable = builds[(index+1)%2]
+		network.MustRun("up", "beta")
+		if sum := testnet.QueryApplication[countertest.Summary](network, "beta", countertest.Name, "").Sum; sum != index+1 {
+			t.Fatalf("the sum after %s is %d, expected %d", step.name, sum, index+1)
+		}
+	}
 }
