@@ -17,4 +17,4 @@ Test: `TestKnownIssueSecondProcessOvertakesAMessageWithoutAKey`.
 **Refuted: a send during `ReconcileRestore` can precede the lost messages.** So can one just after the call, which the SDK cannot tell from the first lost message. The call is the caller's explicit resumption.
 
 **Argued later, for the second process.** A leader could refuse a transmission whose sender was last heard of before another connection of that client sent on the same channel. A live sender would transmit again, and a dead one would not.
-That needs a token in every submission of both SDKs and of the JSON API, and state per channel that survives a change of leader. It still turns the wrong order into a missing message, which only a key lets the caller repair. It was not built.
+That needs a token in every submission of both SDKs and of the JSON API, and state per channel that survives a change of leader. It still turns the wrong order into a missing message, which only a key lets the caller repair. [A variant with dates](second-process-overtakes.md) was built later, and rejected.
