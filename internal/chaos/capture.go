@@ -113,8 +113,9 @@ func (i *Injector) findNextPosition(ctx context.Context, profile *registry.Profi
 			position = getPosition(batches[0])
 		} else if err == nil {
 			var id ir.MessageID
-			id, err = i.sendFiller(ctx, profile)
-			fillers = append(fillers, id)
+			if id, err = i.sendFiller(ctx, profile); err == nil {
+				fillers = append(fillers, id)
+			}
 		}
 		return len(batches) > 0, err
 	})
@@ -151,6 +152,14 @@ func (l *refusalLog) readEntries(ctx context.Context) ([]client.Refusal, error) 
 		l.after = refusals[len(refusals)-1].Index
 	}
 	return refusals, err
+}
+
+// skipEntries marks the present entries as read.
+func (l *refusalLog) skipEntries(ctx context.Context) error {
+	return waitUntil(ctx, l.ledger+" lists its refusals", func() (bool, error) {
+		_, err := l.readEntries(ctx)
+		return true, err
+	})
 }
 
 // waitForEntry returns the first unread entry with code on either direction of profile.

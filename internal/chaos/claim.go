@@ -117,7 +117,7 @@ func (i *Injector) signClaim(ctx context.Context, profile *registry.Profile, che
 	if err != nil {
 		return nil, 0, err
 	}
-	keySet := profile.KeySets[optimistic.RoleProposer]
+	keySet := i.forge.Registry.GetProfile(profile.ID).KeySets[optimistic.RoleProposer]
 	for index, proposer := range slices.Backward(proposers) {
 		if !proposer.IsRemoved {
 			claim := optimistic.NewClaim(proposer.Generation, []ir.Checkpoint{checkpoint})
@@ -152,7 +152,7 @@ func (i *Injector) submitFalseClaim(ctx context.Context, profile *registry.Profi
 		ID:       i.registry.FormatMessageID(id),
 	}
 	log := refusalLog{client: i.client, ledger: result.To}
-	if _, err := log.readEntries(ctx); err != nil {
+	if err := log.skipEntries(ctx); err != nil {
 		return nil, err
 	}
 	if _, err := i.client.SubmitTransaction(ctx, result.To, claim.Encode()); err != nil && ir.GetCode(err) != ir.CodeDuplicateBatch {
@@ -197,11 +197,7 @@ func (i *Injector) reinstateProposers(ctx context.Context, profile *registry.Pro
 		return err
 	}
 	if err := waitUntil(ctx, "the sequencer commits a revision", func() (bool, error) {
-		err := i.increaseUnfreezeCount(ctx, profile)
-		if ir.GetCode(err) == ir.CodeUnavailable { // Another fault may have stopped the sequencer.
-			return false, nil
-		}
-		return true, err
+		return true, i.increaseUnfreezeCount(ctx, profile)
 	}); err != nil {
 		return fmt.Errorf("reinstate the proposer: %w", err)
 	}

@@ -161,11 +161,13 @@ func (i *Injector) forgeOnPath(ctx context.Context, attacks []forge.Attack, path
 
 // checkPending fails if a forged batch has given the message an outcome.
 func (r *attackRun) checkPending(ctx context.Context) error {
-	status, err := r.client.GetStatus(ctx, r.captured.id)
-	if err == nil && status.State != client.StatePending {
-		return fmt.Errorf("%w: %s is %s although only forged batches were submitted", ErrViolation, status.ID, status.State)
-	}
-	return err
+	return waitUntil(ctx, r.registry.FormatMessageID(r.captured.id)+" has a status", func() (bool, error) {
+		status, err := r.client.GetStatus(ctx, r.captured.id)
+		if err == nil && status.State != client.StatePending {
+			err = fmt.Errorf("%w: %s is %s although only forged batches were submitted", ErrViolation, status.ID, status.State)
+		}
+		return true, err
+	})
 }
 
 // buildAttack returns the forged batch at the receiver's next sequence.
@@ -219,7 +221,7 @@ func (r *attackRun) submitAttack(ctx context.Context, attack forge.Attack) error
 		timeutil.Sleep(ctx, repeatLogDelay)
 	}
 	if err == nil {
-		_, err = r.log.readEntries(ctx)
+		err = r.log.skipEntries(ctx)
 	}
 	if err != nil {
 		return err

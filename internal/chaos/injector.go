@@ -59,18 +59,10 @@ func Open(directory netdir.Directory, options Options) (*Injector, error) {
 			"process %s at %s is not on loopback only; chaos is for networks that `hopgate init` made without --hosts",
 			process.Name, process.Address)
 	}
-	keyring := directoryKeyring{}
 	for _, process := range current.Records().Processes {
 		if _, err := os.Stat(directory.GetProcessDirectory(process.Name)); err != nil {
 			return nil, ir.Errorf(ir.CodeUnauthorized, "%s lacks the keys of process %s; chaos needs the directory that `hopgate init` made, not a bundle",
 				directory, process.Name)
-		}
-	}
-	for _, keySet := range current.Records().KeySets {
-		for index, member := range keySet.Members {
-			for _, epoch := range keySet.Epochs {
-				keyring[epoch.Keys[index]] = directory.GetProcessKeyring(member)
-			}
 		}
 	}
 	network, err := client.Open(string(directory), client.Options{Name: options.Client})
@@ -82,8 +74,21 @@ func Open(directory netdir.Directory, options Options) (*Injector, error) {
 		executable: options.Executable,
 		registry:   current,
 		client:     network,
-		forge:      forge.Forge{Registry: current, Keyring: keyring},
+		forge:      newForge(directory, current),
 	}, nil
+}
+
+// newForge returns a Forge that signs with the active epochs of current.
+func newForge(directory netdir.Directory, current *registry.Registry) forge.Forge {
+	keyring := directoryKeyring{}
+	for _, keySet := range current.Records().KeySets {
+		for index, member := range keySet.Members {
+			for _, epoch := range keySet.Epochs {
+				keyring[epoch.Keys[index]] = directory.GetProcessKeyring(member)
+			}
+		}
+	}
+	return forge.Forge{Registry: current, Keyring: keyring}
 }
 
 // Close releases the connections. It undoes no fault.
@@ -158,16 +163,18 @@ func (i *Injector) listReplicas(ledger ir.LedgerID) []string {
 	return i.registry.GetValidators(ledger).Members
 }
 
-// waitUntil polls isDone until it is true or fails, for at most waitTimeout.
+// waitUntil polls isDone until it is true or fails, for at most waitTimeout. ir.CodeUnavailable is no failure: another
+// fault may have stopped a ledger, and a read also reports the deadline of ctx with that code.
 func waitUntil(ctx context.Context, description string, isDone func() (bool, error)) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, waitTimeout, fmt.Errorf("timeout after %s", waitTimeout))
 	defer cancel()
 	for {
-		if done, err := isDone(); done || err != nil {
+		done, err := isDone()
+		if (done || err != nil) && ir.GetCode(err) != ir.CodeUnavailable {
 			return err
 		}
 		if !timeutil.Sleep(ctx, pollInterval) {
-			return fmt.Errorf("wait until %s: %w", description, context.Cause(ctx))
+			return errors.Join(fmt.Errorf("wait until %s: %w", description, context.Cause(ctx)), err)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -37,7 +38,8 @@ type scheduleRun struct {
 	*Injector
 	options ScheduleOptions
 	// processLocks keep two faults off one process. ledgerLocks are held from a fault that needs a
-	// minority until its ledger has recovered. evidenceLock serializes the steps that read the refusal log.
+	// minority until its ledger has recovered. evidenceLock serializes the steps that read the refusal log
+	// or use forge.
 	processLocks, ledgerLocks map[string]*sync.Mutex
 	evidenceLock              sync.Mutex
 }
@@ -166,23 +168,60 @@ func (r *scheduleRun) injectStep(ctx context.Context, planned step, processes []
 		return r.HaltLink(ctx, planned.ledger, planned.profile.To.Name, random.IntN(2) == 0)
 	case ActionStorm:
 		result.Detail = planned.ledger
-		_, err = r.Storm(ctx, StormOptions{
-			Ledgers:  []string{planned.ledger},
-			Rate:     r.options.StormRate,
-			Duration: planned.duration,
-			Seed:     planned.seed,
+		err = r.runWithCurrentKeys(func() error {
+			_, err := r.Storm(ctx, StormOptions{
+				Ledgers:  []string{planned.ledger},
+				Rate:     r.options.StormRate,
+				Duration: planned.duration,
+				Seed:     planned.seed,
+			})
+			return err
 		})
 	case ActionForge:
-		err = r.forgeAtRandom(ctx, random, result)
+		err = r.runWithCurrentKeys(func() error { return r.forgeAtRandom(ctx, random, result) })
 	case ActionFalseClaim:
 		result.Detail = "skipped: no optimistic link"
 		if len(r.listOptimisticProfiles()) > 0 {
 			profile := drawElement(random, r.listOptimisticProfiles())
 			result.Detail = r.registry.FormatLink(profile.ID)
-			_, err = r.FalseClaim(ctx, profile.From.Name, profile.To.Name)
+			err = r.runWithCurrentKeys(func() error {
+				_, err := r.FalseClaim(ctx, profile.From.Name, profile.To.Name)
+				return err
+			})
 		}
 	}
 	return nil, err
+}
+
+// runWithCurrentKeys runs attack with the directory's newest key sets. It repeats an attack that fails without
+// ErrViolation if those changed just before or during it, because a ledger may then have refused it for its epoch.
+func (r *scheduleRun) runWithCurrentKeys(attack func() error) error {
+	hadNewKeys, err := r.reloadKeys()
+	if err != nil {
+		return err
+	}
+	for {
+		attackErr := attack()
+		if attackErr == nil || errors.Is(attackErr, ErrViolation) {
+			return attackErr
+		}
+		hasNewKeys, err := r.reloadKeys()
+		if err != nil || !hadNewKeys && !hasNewKeys {
+			return errors.Join(attackErr, err)
+		}
+		hadNewKeys = hasNewKeys
+	}
+}
+
+// reloadKeys gives forge the directory's newest registry, and reports whether its key sets differ. It needs evidenceLock.
+func (r *scheduleRun) reloadKeys() (hasNewKeys bool, err error) {
+	previous := r.forge.Registry
+	current, err := r.directory.ApplyRevisions(previous)
+	if err != nil {
+		return false, err
+	}
+	r.forge = newForge(r.directory, current)
+	return !reflect.DeepEqual(previous.Records().KeySets, current.Records().KeySets), nil
 }
 
 func (r *scheduleRun) forgeAtRandom(ctx context.Context, random *rand.Rand, result *StepResult) error {

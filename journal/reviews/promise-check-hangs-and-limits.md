@@ -11,7 +11,7 @@ The networks had 3 to 5 ledgers and all three protocols. The faults were kills, 
 
 Seven unexpected exits were the harness's SIGHUP. 25 reports of the TypeScript checker had read only a key's first answer; each key later got a definite refusal, and none executed.
 
-**Not explained.** `chaos random` exited 1 once: `concurrent_replay` said that a ledger does not answer, although its logs show no outage. By reading, the wait of 10 s ended inside a read, which then reports `unavailable`.
-Why the refusal's entry was missing from the log is unknown. It did not recur with that seed, or in 14 separate attacks.
+**One false failure.** `chaos random` exited 1 once: `concurrent_replay` said that a ledger does not answer, although its logs show no outage. By reading, the wait of 10 s ended inside a read, which then reports `unavailable`.
+It did not recur with that seed, or in 14 separate attacks. It was [reproduced and fixed later](../bugs/operations/chaos-fails-without-a-violation.md).
 
 **Not covered:** the peak, the real window, power loss, a full disk, restores, retirement, several hosts, access control, the archive, and the SDKs of 54749450.
