@@ -196,8 +196,6 @@ func TestUnansweredTransactionBehindARefusedOneStopsItsChannel(t *testing.T) {
 			}
 			return fault{refusal: ir.CodeNotLeader, omitsAnswer: transaction.Sequence == 2}
 		})
-		// A heartbeat could end the session before the refusal of sequence 1 arrives, whose fate would then be unknown.
-		ledger.omitsHeartbeats.Store(true)
 		// With BufferBytes 1, Send returns only when the previous message has left the queue.
 		producer := newProducer(t, sdk, client.ProducerOptions{StallTimeout: 3 * time.Second, BufferBytes: 1})
 		sendUnordered := func() {

@@ -34,15 +34,15 @@ func (f *formerSessions) closeAll() {
 	}
 }
 
-// keepFormerSession stops the transmissions of s, and handles its remaining answers in the background. It does nothing,
-// and returns false, if s has none to wait for.
+// keepFormerSession stops the transmissions of s, and handles its remaining answers in the background. It returns
+// false if s has none to wait for.
 func (p *Producer) keepFormerSession(s *session) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	s.stopTransmitter() // Under the mutex, so that it selects no further transaction, whose fate would be unknown.
 	if s.findOldestAwaited() == nil {
 		return false
 	}
-	s.stopTransmitter() // Under the mutex, so that it selects no further transaction.
 	p.busySince = time.Time{}
 	s.connection.detachFromFailover()
 	f := &p.formerSessions
