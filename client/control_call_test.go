@@ -3,6 +3,7 @@ package client_test
 import (
 	"bytes"
 	"context"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -30,6 +31,36 @@ func TestInboxCallDoesNotWaitBehindARateLimitedCall(t *testing.T) {
 			t.Errorf("the call of another application returned %v, expected no error", err)
 		}
 	})
+}
+
+func TestWaitingKeyedCallsHoldNoneOfAnotherApplication(t *testing.T) {
+	for callCount, inputSize := range map[int]int{8: ir.MaxPayloadSize - 1024, 800: 0} {
+		runInVirtualTime(t, func(t *testing.T) {
+			_, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
+				if transaction.Operations[0].(*ir.Call).Application == "lending" {
+					return fault{refusal: ir.CodeRateLimited, retryAfterMs: 10_000}
+				}
+				return fault{}
+			})
+			for index := range callCount {
+				call := client.Call{Application: "lending", Input: make([]byte, inputSize), IdempotencyKey: strconv.Itoa(index)}
+				go func() { _, _ = sdk.Call(t.Context(), "A", call) }() // It waits until the test ends.
+			}
+			time.Sleep(time.Second)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			var calls sync.WaitGroup
+			for index, size := range append(make([]int, 40), ir.MaxResultSize) { // These exceed the reserve.
+				calls.Go(func() {
+					call := client.Call{Application: "governance", Input: make([]byte, size), IdempotencyKey: "vote-" + strconv.Itoa(index)}
+					if _, err := sdk.Call(ctx, "A", call); err != nil {
+						t.Errorf("a call of governance behind %d of lending returned %v, expected no error", callCount, err)
+					}
+				})
+			}
+			calls.Wait()
+		})
+	}
 }
 
 func TestCallFailsOnlyIfItExceedsTheBudgetAlone(t *testing.T) {

@@ -62,7 +62,7 @@ func (c *Client) executeKeyedWrite(
 			return result, err
 		}
 	}
-	release, err := limit.acquire(ctx, getSizeBound(value))
+	release, err := limit.acquire(ctx, getSizeBound(value), limit.getCallReserve(c.Registry(), value))
 	if err != nil {
 		return ir.OperationResult{}, err
 	}

@@ -156,9 +156,13 @@ type sharedProducerKey struct {
 	destination ir.LedgerID
 }
 
+func isKnownApplication(current *registry.Registry, name string) bool {
+	return name == inbox.Name || current.GetApplication(name) != nil
+}
+
 func (c *Client) getSharedProducer(ledger ir.LedgerID, value ir.Operation) *Producer {
 	key := sharedProducerKey{ledger: ledger, operationType: reflect.TypeOf(value)}
-	if call, isCall := value.(*ir.Call); isCall && (call.Application == inbox.Name || c.Registry().GetApplication(call.Application) != nil) {
+	if call, isCall := value.(*ir.Call); isCall && isKnownApplication(c.Registry(), call.Application) {
 		key.application = call.Application
 	}
 	c.mutex.Lock()

@@ -10,5 +10,9 @@
 
 **Cost.** A client takes one producer of its share per application that it calls, and one for large keyed sends.
 
-**Open.** Keyed calls always take their keys' own transactions, so 768 or 8 MiB of them that wait for a link still hold the other keyed calls to that ledger (`TestKnownIssueWaitingKeyedCallsHoldThoseOfOtherApplications`).
-Each keeps its stream while it waits, so a bound per application would exceed the client's share of streams.
+**Fixed later.** Keyed calls always take their keys' own transactions, so 768 or 8 MiB of them that waited for a link held the other keyed calls to that ledger.
+Each keeps its stream while it waits, so a full bound per application would exceed the client's share of streams, and a fraction of the common one fails once two applications wait.
+Each known application now has a reserve of 16 calls or 1 MiB, and a call takes the common bound or its reserve, whichever is free first. `TestWaitingKeyedCallsHoldNoneOfAnotherApplication` was the expected failure.
+
+**Cost.** Up to 16 more streams per busy application, and a second goroutine per waiting call. While the common bound is held, another application saves at most 16 keyed calls per finality delay.
+Keyed calls of one application still wait for each other, as its calls without keys do.
