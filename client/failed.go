@@ -31,6 +31,8 @@ type FailedMessage struct {
 	// It is nil unless payloads were requested, and for a failure that is not in the destination's history: no
 	// ledger keeps its payload.
 	Message *Message `json:"-"`
+	// IsOrderUnknown is set if no ledger still records whether the message was ordered. Ordered is then false.
+	IsOrderUnknown bool `json:"-"`
 
 	id ir.MessageID
 }
@@ -45,13 +47,15 @@ type failureScan struct {
 	// recordIndex is that of the record that readLog visits. The source's event log ended at sourceEnd before the
 	// destination's history was read, which may lack the failures that were settled later.
 	recordIndex, sourceEnd uint64
+	// eventsPrunedAt is the time of the block after the last pruned part of the source's event log before sourceEnd, or 0.
+	eventsPrunedAt ir.Time
 }
 
 // ListFailed returns the matching failed messages in the order of their IDs, which is that of their sends.
 // filter needs a Source and a Destination. It reads the destination's whole history and the source's event log;
-// isComplete is false if a pruned part of those may have had further matches. A failure whose send is pruned too has no
-// Sender or Channel, and matches any. A message that an application sent matches its Caller, or any Sender if the source
-// no longer lists it. With includesPayloads it matches none: a client cannot send it again.
+// isComplete is false if a pruned part of those may have had further matches. A failure that the source's outcome
+// log lacks too has no Sender or Channel, and matches any. A message that an application sent matches its Caller, or any
+// Sender if the source no longer lists it. With includesPayloads it matches none: a client cannot send it again.
 func (c *Client) ListFailed(
 	ctx context.Context, filter MessageFilter, includesPayloads bool,
 ) (failures []FailedMessage, isComplete bool, err error) {
@@ -84,7 +88,7 @@ func (c *Client) ListFailed(
 	if err := scan.addSettledFailures(ctx); err != nil {
 		return nil, false, err
 	}
-	if err := scan.matchCallers(ctx); err != nil {
+	if err := scan.mergeOutcomeLog(ctx); err != nil {
 		return nil, false, err
 	}
 	slices.SortFunc(scan.failures, func(a, b FailedMessage) int {
@@ -99,41 +103,56 @@ func (s *failureScan) checkEmptyAtSource(ctx context.Context) (bool, error) {
 	if !s.client.Registry().GetLedgerByName(f.Source).HasRulesV4() || s.hasRestoredEnd() {
 		return false, nil
 	}
-	gaps, err := s.client.ListMessages(ctx, s.buildCandidateQuery(f.Sender), func(ListedMessage) error { return errHasCandidate })
+	gaps, err := s.client.ListMessages(ctx, s.buildCandidateQuery(f.Sender, f.Channel), func(ListedMessage) error { return errHasCandidate })
 	if errors.Is(err, errHasCandidate) {
 		return false, nil
 	}
 	return err == nil && len(gaps) == 0, err
 }
 
-// matchCallers removes the failures without a Sender that the source lists for another client, and completes the others.
-func (s *failureScan) matchCallers(ctx context.Context) error {
-	f, unmatched := &s.filter, map[string]*Status{}
+// mergeOutcomeLog completes the failures without a Sender, or removes them if the source lists them for another client or
+// channel. It adds those that the destination's history and the source's event log have both pruned.
+func (s *failureScan) mergeOutcomeLog(ctx context.Context) error {
+	current, found, hasUnknownSender := s.client.Registry(), map[string]*Status{}, false
 	for _, failure := range s.failures {
-		if failure.Sender == "" {
-			unmatched[failure.ID] = failure.Status
-		}
+		found[failure.ID] = failure.Status
+		hasUnknownSender = hasUnknownSender || failure.IsOrderUnknown || failure.Sender == "" && s.filter.Sender != ""
 	}
-	if f.Sender == "" || len(unmatched) == 0 || !s.client.Registry().GetLedgerByName(f.Source).HasRulesV4() {
+	mayLackFailures := s.isPruned && s.eventsPrunedAt > 0
+	if !hasUnknownSender && !mayLackFailures || !current.GetLedgerByName(s.filter.Source).HasRulesV4() {
 		return nil
 	}
-	isOfOtherClient := map[string]bool{}
-	_, err := s.client.ListMessages(ctx, s.buildCandidateQuery(""), func(listed ListedMessage) error {
-		if status := unmatched[listed.ID]; status != nil {
-			status.Sender, status.Caller = listed.Sender, listed.Caller
-			isOfOtherClient[listed.ID] = cmp.Or(listed.Sender, listed.Caller) != f.Sender
+	isExcluded := map[string]bool{}
+	_, err := s.client.ListMessages(ctx, s.buildCandidateQuery("", ""), func(listed ListedMessage) error {
+		origin := Status{Sender: listed.Sender, Caller: listed.Caller, Channel: listed.Channel}
+		if s.includesPayloads {
+			origin.Caller = ""
+		}
+		isMatch, status := s.filter.matchStatus(&origin, nil), found[listed.ID]
+		if status == nil && isMatch && mayLackFailures && listed.State == StateFailed && !listed.Time.After(s.eventsPrunedAt.Std()) {
+			id, err := current.ParseMessageID(listed.ID)
+			if err != nil {
+				return err
+			}
+			status = &Status{ID: listed.ID, DecidedAt: listed.Time, Hops: []Hop{}}
+			status.setVerdict(listed.Verdict, nil)
+			s.failures = append(s.failures, FailedMessage{Status: status, IsOrderUnknown: true, id: id})
+		}
+		if status != nil && status.Sender == "" {
+			status.Sender, status.Caller, status.Channel = listed.Sender, listed.Caller, listed.Channel
+			isExcluded[listed.ID] = !isMatch
 		}
 		return nil
 	})
-	s.failures = slices.DeleteFunc(s.failures, func(failure FailedMessage) bool { return isOfOtherClient[failure.ID] })
+	s.failures = slices.DeleteFunc(s.failures, func(failure FailedMessage) bool { return isExcluded[failure.ID] })
 	return err
 }
 
-// buildCandidateQuery selects the messages of sender, or of all clients if that is empty, that have failed or may fail.
-func (s *failureScan) buildCandidateQuery(sender string) MessageQuery {
+// buildCandidateQuery selects the messages of sender on channel that have failed or may fail. An empty name matches all.
+func (s *failureScan) buildCandidateQuery(sender, channel string) MessageQuery {
 	f := &s.filter
 	return MessageQuery{
-		Source: f.Source, Destination: f.Destination, Application: f.Application, Sender: sender, Channel: f.Channel,
+		Source: f.Source, Destination: f.Destination, Application: f.Application, Sender: sender, Channel: channel,
 		MinSequence: f.MinSequence, Verdicts: []string{"failed", "pending"},
 	}
 }
@@ -325,7 +344,7 @@ func (s *failureScan) addSettledFailures(ctx context.Context) error {
 			if failure.header == nil {
 				status.Sender, status.Channel = "", ""
 			}
-			s.failures = append(s.failures, FailedMessage{Status: status, id: id})
+			s.failures = append(s.failures, FailedMessage{Status: status, IsOrderUnknown: failure.header == nil, id: id})
 		}
 	}
 	return err
@@ -359,11 +378,16 @@ func (s *failureScan) hasRestoredEnd() bool {
 }
 
 func (s *failureScan) readEvents(ctx context.Context, visit func(e *event.Event, blockTime ir.Time)) error {
+	lastIndex := uint64(0)
 	return s.readLog(ctx, s.filter.Source, LogEvents, func(record []byte) error {
 		var block event.Block
 		if err := block.Decode(record); err != nil {
 			return ir.Errorf(ir.CodeMalformed, "an event record of ledger %s: %v", s.filter.Source, err)
 		}
+		if s.recordIndex != lastIndex+1 && s.recordIndex < s.sourceEnd {
+			s.eventsPrunedAt = block.Time
+		}
+		lastIndex = s.recordIndex
 		for index := range block.Events {
 			visit(&block.Events[index], block.Time)
 		}

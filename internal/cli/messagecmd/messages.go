@@ -131,14 +131,9 @@ func printFailed(
 		)
 	}
 	if printsBatch {
-		var gapErr error
 		for _, failure := range failures {
 			if failure.Message == nil {
 				c.Logf("warning: no ledger keeps the payload of %s, which failed with %s", failure.ID, failure.Verdict)
-				if failure.Ordered && gapErr == nil {
-					gapErr = fmt.Errorf("the lines lack the ordered message %s; add it from your own records, "+
-						"or the resend skips it", failure.ID)
-				}
 				continue
 			}
 			failure.Message.Channel = cmp.Or(newChannel, failure.Message.Channel)
@@ -155,7 +150,7 @@ func printFailed(
 		if len(failures) > 0 {
 			c.Logf(`The source routes each line without "path" anew, within its policy.`)
 		}
-		return gapErr
+		return checkResendOrder(failures, isComplete)
 	}
 	if warning := health.DescribeUnknownSenders(filter, failures); warning != "" {
 		c.Logf("warning: %s", warning)
@@ -164,6 +159,28 @@ func printFailed(
 	return command.PrintList(c, failures, header, func(status client.FailedMessage) []any {
 		return []any{status.ID, cmp.Or(status.Channel, "-"), formatTime(status.DecidedAt), status.Reason}
 	})
+}
+
+// checkResendOrder fails if a resend of the failures that have a payload could skip a message of an ordered channel.
+func checkResendOrder(failures []client.FailedMessage, isComplete bool) error {
+	const remedy = "add it from your own records, or the resend skips it"
+	hasLine := map[[3]string]bool{}
+	for _, failure := range failures {
+		switch {
+		case failure.IsOrderUnknown:
+			return fmt.Errorf("the lines lack the message %s, which may be ordered; %s", failure.ID, remedy)
+		case !failure.Ordered:
+			continue
+		case failure.Message == nil:
+			return fmt.Errorf("the lines lack the ordered message %s; %s", failure.ID, remedy)
+		}
+		channel := [3]string{failure.Message.Application, failure.Sender, failure.Channel}
+		if !isComplete && !hasLine[channel] && failure.Verdict == ir.VerdictChannelClosed.String() {
+			return fmt.Errorf("the lines lack the ordered message that failed before %s; %s", failure.ID, remedy)
+		}
+		hasLine[channel] = true
+	}
+	return nil
 }
 
 var plainArgument = regexp.MustCompile(`^[\w.,/:@+-]+$`)
