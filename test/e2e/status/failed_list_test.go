@@ -57,18 +57,22 @@ links:
 		f.runCommand("send --from a --to b --ordered --timeout 2s --payload x --channel " + channel)
 	}
 	deadline := time.Now().Add(2 * time.Second)
-	pruneLog("a", client.LogEvents, "c", 200, 1)
+	pruneLog("a", client.LogEvents, "c", 60, 1)
+	f.runCommand("ledger set a --event-bytes 67108864")
 	time.Sleep(time.Until(deadline.Add(time.Second)))
 	f.runCommand("chaos heal")
 	testnet.WaitUntil(t, "the messages have settled", func() bool { return f.runCommand("messages --ledger a --to b --json") == "" })
 	pruneLog("b", client.LogHistory, "b", 1, 40_000)
 
 	const command = "messages --failed --ledger a --to b --channel orders"
-	for range 2 { // The second round has no event of a settlement either.
+	expectFailures := func() {
 		if listed := f.runCommand(command + " --json"); strings.Count(listed, `"orders"`) != 2 || strings.Count(listed, "\n") != 1 {
 			t.Errorf("the list is %q, expected the 2 failures of orders", listed)
 		}
 		f.expectOutput(command+" --batch", 1, "a/b/inbox/1, which may be ordered")
-		pruneLog("a", client.LogEvents, "c", 200, 1)
 	}
+	expectFailures() // The events of the settlements are left.
+	f.runCommand("ledger set a --event-bytes 65536")
+	pruneLog("a", client.LogEvents, "c", 60, 1)
+	expectFailures()
 }
