@@ -91,7 +91,7 @@ func TestExtendedResendRepeatsNoUnorderedMessage(t *testing.T) {
 
 func TestDroppedDeferredMessageIsResentWithTheProbes(t *testing.T) {
 	// Rules version 4 resend all dropped messages, and not 512, once one of the stream's has settled.
-	for rulesVersion, roundSize := range map[uint32]uint64{3: 513, 4: 1001} {
+	for rulesVersion, roundSize := range map[uint32]uint64{3: 513, 4: 1001, 5: 1001} {
 		t.Run(fmt.Sprint("rules ", rulesVersion), func(t *testing.T) {
 			f := newFixtureWithRules(t, rulesVersion)
 			f.reviseLedger(beta, func(ledger *registry.Ledger) { ledger.Limits.DeferredBytes = 16 << 10 })
@@ -100,7 +100,15 @@ func TestDroppedDeferredMessageIsResentWithTheProbes(t *testing.T) {
 			f.Run(4 * ir.Minute)
 			retryCount := f.countRetries()
 			f.callScript(f.beta, "set:room")
-			f.Run(80 * ir.Second)
+			end := f.Now.Add(80 * ir.Second)
+			f.RunUntil(80*ir.Second, "the message is settled", func() bool {
+				status, _ := f.alpha.GetSourceStatus(id)
+				return status.Verdict != 0
+			})
+			if rulesVersion != 4 { // That version needs 1,870.
+				expectAtMost(t, "the retry count until the settlement", f.countRetries()-retryCount, 3*513)
+			}
+			f.Run(end.Sub(f.Now))
 			f.expectVerdict(ir.VerdictExecuted, id)
 			expectAtMost(t, "the retry count of three probes", f.countRetries()-retryCount, 3*roundSize)
 		})

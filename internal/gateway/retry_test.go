@@ -87,7 +87,7 @@ func TestProbesOfAFailedPathDoNotStarveOtherResends(t *testing.T) {
 
 func TestLossesOnASlowPathCostOneRoundTripEach(t *testing.T) {
 	// The first attempts and the first probe are lost. Rules version 3 put all messages into the next probe.
-	for rulesVersion, lastAttemptNumber := range map[uint32]uint64{3: 3, 4: 4} {
+	for rulesVersion, lastAttemptNumber := range map[uint32]uint64{3: 3, 4: 4, 5: 4} {
 		t.Run(fmt.Sprint("rules ", rulesVersion), func(t *testing.T) {
 			f := newFixtureWithRules(t, rulesVersion)
 			removed := *f.Registry.GetProfile(f.GetLink("gamma", "rollup").ID).Link

@@ -46,7 +46,7 @@ func TestBusyLedgerAndItsAgentsReplaceAHungLeaderInHalfASecond(t *testing.T) {
 		} else {
 			g.world.Pause(oldLeader.name)
 		}
-		g.waitUntil("new leader that the agent knows", 570*time.Millisecond, func() bool { return hasNewLeader })
+		g.waitUntil("new leader that the agent knows", 520*time.Millisecond, func() bool { return hasNewLeader })
 		if isCutOff {
 			g.waitUntil("step-down", 200*time.Millisecond, func() bool { return !oldLeader.GetStatus().Leader })
 		}

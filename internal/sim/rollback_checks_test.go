@@ -4,7 +4,9 @@ import (
 	"testing"
 
 	"github.com/fallowmere/hopgate/event"
+	"github.com/fallowmere/hopgate/internal/audit"
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 func TestRestoreMayTruncateOnlyUnservedBlocks(t *testing.T) {
@@ -60,6 +62,26 @@ func TestOnlyAnAllowedExecutionSupersedesALostFailure(t *testing.T) {
 		l := &ledgerState{decisions: map[ir.MessageID]decision{test.lost.ID: test.last}}
 		if actual := l.isSupersededFailure(test.lost); actual != test.expected {
 			t.Errorf("isSupersededFailure is %t for %s, expected %t", actual, name, test.expected)
+		}
+	}
+}
+
+func TestAuditLacksASupersededFailureOnlyOfALostBlock(t *testing.T) {
+	failure := event.Event{Kind: event.Decided, Verdict: ir.VerdictCancelled}
+	execution := decision{&messageRecord{isDecidedTwice: true}, ir.VerdictExecuted, &blockRecord{}}
+	for isLost, expectedCount := range map[bool]int{false: 1, true: 0} {
+		var log auditLog
+		block := &blockRecord{events: event.Block{Events: []event.Event{failure}}}
+		log.addBlock(&ledgerState{id: 1, decisions: map[ir.MessageID]decision{failure.ID: execution}}, block)
+		block.isLost = isLost // A block is lost after it was added.
+		eventCount := 0
+		countEvent := func(ir.Stream) bool {
+			eventCount++
+			return false
+		}
+		log.inputs[0].record(audit.New(audit.Config{Registry: new(registry.Registry), IncludesStream: countEvent}))
+		if eventCount != expectedCount {
+			t.Errorf("the audit got %d events with isLost %t, expected %d", eventCount, isLost, expectedCount)
 		}
 	}
 }

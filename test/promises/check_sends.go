@@ -3,8 +3,6 @@ package promises
 import (
 	"slices"
 	"time"
-
-	"github.com/fallowmere/hopgate/ir"
 )
 
 // The names of verdicts in the API.
@@ -31,8 +29,8 @@ func (c *checker) getVerdict(reference Reference) string {
 func (c *checker) checkSends(flowIndex uint32) {
 	flow := c.Flows[flowIndex]
 	var sequences []uint64
-	// A rate limit delays an ordered message, which other channels can then pass.
-	isOrderPerChannel := c.RefusalCounts[ir.CodeRateLimited] > 0
+	// The rate limit of a source delays an ordered message, which other channels can then pass. None passes an unordered one.
+	isOrderPerChannel := c.RateLimitedSources[flow.Source]
 	lastSequences := map[uint32]uint64{}
 	var lastAnsweredAt time.Duration
 	c.report.Counts["sent"] += len(flow.Sends)
@@ -56,7 +54,7 @@ func (c *checker) checkSends(flowIndex uint32) {
 			if isOrderPerChannel {
 				channel = send.Channel
 			}
-			if lastSequence := lastSequences[channel]; send.Sequence < lastSequence || send.AnsweredAt < lastAnsweredAt {
+			if lastSequence := max(lastSequences[channel], lastSequences[0]); send.Sequence < lastSequence || send.AnsweredAt < lastAnsweredAt {
 				c.failSend("saved_out_of_order", reference, "it was saved or answered before the earlier send with sequence %d", lastSequence)
 			}
 			lastSequences[channel] = send.Sequence
@@ -95,7 +93,7 @@ func (c *checker) checkSaved(reference Reference) {
 	}
 	c.report.Counts[verdict]++
 	isJustified := isExecuted(verdict) || verdict == verdictExpired && send.Kind == KindShortTimeout ||
-		verdict == verdictCancelled && (send.Kind == KindCancelled || flow.IsCancelledByRetirement) ||
+		verdict == verdictCancelled && (send.Kind == KindCancelled || flow.IsCancelledByRetirement && !flow.EarlyCancellations[send.Sequence]) ||
 		verdict == verdictChannelClosed && send.Channel != 0
 	if !isJustified {
 		c.failSend("failed_without_cause", reference, "its verdict is %s", verdict)

@@ -87,7 +87,15 @@ var mutations = []struct {
 	{"saved_out_of_order", func(_ *Record, s []Send, _ []Entry) { s[orderedClosed].Sequence = 50 }},
 	{"saved_out_of_order", func(_ *Record, s []Send, _ []Entry) { s[orderedClosed].AnsweredAt++ }},
 	{"saved_out_of_order", func(r *Record, s []Send, _ []Entry) {
-		r.RefusalCounts, s[orderedExpired].Sequence = map[ir.Code]int{ir.CodeRateLimited: 1}, 50
+		r.RateLimitedSources, s[orderedExpired].Sequence = map[string]bool{"a": true}, 50
+	}},
+	{"saved_out_of_order", func(r *Record, s []Send, _ []Entry) { // Another source has the rate limit.
+		r.RefusalCounts, r.RateLimitedSources = map[ir.Code]int{ir.CodeRateLimited: 1}, map[string]bool{"b": true}
+		s[orderedClosed].Sequence = 50
+	}},
+	{"saved_out_of_order", func(r *Record, s []Send, _ []Entry) { // An ordered message passes an unordered one.
+		r.RateLimitedSources, s[cancelled].Channel = map[string]bool{"a": true}, 2
+		s[orderedClosed].Channel, s[orderedClosed].Sequence = 0, 50
 	}},
 	{"id_reused", func(_ *Record, _ []Send, e []Entry) { e[3].Sequence = 1 }},
 	{"wrong_id", func(_ *Record, s []Send, _ []Entry) { s[cancelled].HasForeignID = true }},
@@ -97,6 +105,10 @@ var mutations = []struct {
 	{"impossible_deadline_saved", func(_ *Record, s []Send, _ []Entry) { s[orderedFirst].Kind = KindImpossibleTimeout }},
 	{"no_outcome", func(r *Record, _ []Send, e []Entry) { r.Inboxes["c"].Entries = e[:4] }},
 	{"failed_without_cause", func(_ *Record, s []Send, _ []Entry) { s[cancelled].Kind = KindPlain }},
+	{"failed_without_cause", func(r *Record, s []Send, _ []Entry) {
+		s[cancelled].Kind = KindPlain
+		r.Flows[0].IsCancelledByRetirement, r.Flows[0].EarlyCancellations = true, map[uint64]bool{s[cancelled].Sequence: true}
+	}},
 	{"failed_without_cause", func(_ *Record, s []Send, _ []Entry) { s[orderedExpired].Kind = KindPlain }},
 	{"failed_without_cause", func(r *Record, _ []Send, _ []Entry) { r.Statuses[4].Verdict = "id_conflict" }},
 	{"outcome_unknown", func(r *Record, _ []Send, _ []Entry) { r.Statuses[0].NeedsResolution = true }},

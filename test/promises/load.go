@@ -38,6 +38,8 @@ type flowState struct {
 	hasRulesV4 bool
 	// probeChannelCount belongs to the source's generator.
 	probeChannelCount uint32
+	// cancelRequests has the sequence of each message that a probe cancels as a key.
+	cancelRequests sync.Map
 	// mutex guards Sends.
 	mutex sync.Mutex
 }
@@ -230,5 +232,8 @@ func (r *recorder) recordAnswer(reference Reference, id ir.MessageID, err error)
 	r.record.SendErrors[ir.GetCode(err)] = flow.Source + ": " + err.Error()
 	if result == ResultRefused {
 		r.record.RefusalCounts[ir.GetCode(err)]++
+		if ir.GetCode(err) == ir.CodeRateLimited {
+			r.record.RateLimitedSources[flow.Source] = true
+		}
 	}
 }

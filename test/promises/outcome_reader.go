@@ -9,6 +9,7 @@ import (
 
 	"github.com/fallowmere/hopgate/client"
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 // resubscribeInterval is the time after which an outcomeReader continues from its cursor with a random client.
@@ -69,7 +70,26 @@ func (o *outcomeReader) addOutcome(outcome client.Outcome) {
 	sequence, err := strconv.ParseUint(outcome.ID[sequenceOffset:], 10, 64)
 	if flow := o.flowsByPrefix[outcome.ID[:sequenceOffset]]; flow != nil && err == nil {
 		flow.Outcomes = append(flow.Outcomes, LoggedOutcome{Sequence: sequence, Verdict: ir.ParseVerdict(outcome.Verdict), RestartCount: o.log.RestartCount})
+		if outcome.Verdict != verdictCancelled {
+			return
+		}
+		if _, isRequested := flow.cancelRequests.Load(sequence); !isRequested && o.precedesRetirement(flow) {
+			flow.EarlyCancellations[sequence] = true
+		}
 	}
+}
+
+// precedesRetirement reports whether the source is known to have no revision yet that cancels the messages of flow.
+func (o *outcomeReader) precedesRetirement(flow *flowState) bool {
+	isCancelling := func(current *registry.Registry) bool {
+		return current.GetPhase(flow.stream.Source, flow.stream.Destination) >= registry.PhaseCancelling
+	}
+	if isCancelling(o.client.Registry()) {
+		return false
+	}
+	overview, err := o.client.GetOverview(context.Background(), o.source) // RequestTimeout bounds the read.
+	current := o.client.RefreshRegistry(context.Background(), flow.stream.Source)
+	return err == nil && current.Revision() >= overview.GetRevision() && !isCancelling(current)
 }
 
 // restartAfterRestore reports whether err says that a restore has lost the cursor. The reader then starts anew.

@@ -76,6 +76,7 @@ func (r *recorder) sendRepeatedly(ctx context.Context, reference Reference, mess
 // followMessage records a saved message's statuses until one after its outcome, and its proof.
 func (r *recorder) followMessage(ctx context.Context, reference Reference, id ir.MessageID, kind Kind) {
 	if kind == KindCancelled {
+		r.flows[reference.FlowIndex].cancelRequests.Store(id.Sequence, true)
 		_ = r.client.Cancel(ctx, id) // Whether or not the request is saved, either outcome is valid.
 	}
 	if kind == KindPlain {

@@ -34,6 +34,8 @@ type Record struct {
 	UnsavedAnswers []string
 	// RefusalCounts counts the refused sends by error code.
 	RefusalCounts map[ir.Code]int
+	// RateLimitedSources has the ledgers that refused a send with ir.CodeRateLimited.
+	RateLimitedSources map[string]bool
 	// SendErrors has the text of the last error of a send for each code, with or without an unknown fate.
 	SendErrors map[ir.Code]string
 	// BufferRefusalCount counts those of them that a full producer buffer refused, and no ledger.
@@ -52,6 +54,8 @@ type Flow struct {
 	SourceFinality, Floor time.Duration
 	// IsCancelledByRetirement is set if one end has reached registry.PhaseCancelling by the end of the run.
 	IsCancelledByRetirement bool
+	// EarlyCancellations has the sequences that the source reported as cancelled, without a request, before it had that phase.
+	EarlyCancellations map[uint64]bool
 	// LostSaves and LostDecisions are what the restored source and destination may have lost, by their own account.
 	LostSaves, LostDecisions []SequenceRange
 	Sends                    []Send

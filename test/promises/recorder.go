@@ -130,7 +130,7 @@ func (r *recorder) prepareFlows(current *registry.Registry) (err error) {
 	}
 	r.record = &Record{
 		Flows: flows, Inboxes: map[string]*Inbox{}, OutcomeLogs: map[string]*OutcomeLog{}, Restores: map[string]Restore{},
-		RefusalCounts: map[ir.Code]int{}, SendErrors: map[ir.Code]string{},
+		RefusalCounts: map[ir.Code]int{}, SendErrors: map[ir.Code]string{}, RateLimitedSources: map[string]bool{},
 	}
 	var maxFloor time.Duration
 	for index, flow := range flows {
@@ -143,6 +143,7 @@ func (r *recorder) prepareFlows(current *registry.Registry) (err error) {
 			idPrefix:   flow.Source + "/" + flow.Destination + "/" + client.DefaultApplication + "/",
 			hasRulesV4: source.HasRulesV4(),
 		})
+		flow.EarlyCancellations = map[uint64]bool{}
 		r.record.Inboxes[flow.Destination] = &Inbox{}
 		maxFloor = max(maxFloor, flow.Floor)
 	}

@@ -81,6 +81,13 @@ func TestLateBlocksFindTheLevelThatAMachineOfUnknownLoadCanCarry(t *testing.T) {
 		if nearTime < time.Hour*98/100 || leader.timeByLevel[neededLevel] < time.Hour*95/100 {
 			t.Errorf("the time by level is %v, expected 95%% at level %d, and 98%% with the next", leader.timeByLevel, neededLevel)
 		}
+		var meanExcess float64
+		for level := neededLevel + 1; level <= maxLevel; level++ {
+			meanExcess += leader.timeByLevel[level].Hours() * (float64(levels[level].percent)/float64(levels[neededLevel].percent) - 1)
+		}
+		if meanExcess > 0.02 {
+			t.Errorf("the mean interval exceeds that of level %d by %.1f%%, expected at most 2%%", neededLevel, 100*meanExcess)
+		}
 		leader.runUntil(time.Hour+maxHoldTime+time.Minute, actor.Load{}, getNoLag)
 		if leader.level != baseLevel {
 			t.Errorf("the level is %d after the overload, expected %d", leader.level, baseLevel)

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/fallowmere/hopgate/client"
 	"github.com/fallowmere/hopgate/internal/testnet"
@@ -35,7 +36,18 @@ func TestKeyedBatchOverASlowLinkOutlastsItsRequestTimeout(t *testing.T) {
 }
 
 func TestLinkRateLimitFailsNoSingleWrite(t *testing.T) {
-	network := startLimitedNetwork(t, 300)
+	t.Run("300 per second", func(t *testing.T) { requireNoFailedWrite(t, startLimitedNetwork(t, 300), func() {}) })
+	t.Run("1 per second for longer than the request timeout", func(t *testing.T) {
+		network := startLimitedNetwork(t, 1)
+		requireNoFailedWrite(t, network, func() {
+			time.Sleep(25 * time.Second)
+			network.MustRun("link", "set", "a", "b", "--rate-limit", "0")
+		})
+	})
+}
+
+// requireNoFailedWrite calls endLimit while 900 concurrent calls of Send use the limited link.
+func requireNoFailedWrite(t *testing.T, network *testnet.Network, endLimit func()) {
 	sdk, err := client.Open(string(network.Directory), client.Options{})
 	network.RequireNoError(err)
 	defer sdk.Close()
@@ -52,14 +64,18 @@ func TestLinkRateLimitFailsNoSingleWrite(t *testing.T) {
 			}
 		})
 	}
+	requireOtherWrites := func() {
+		_, err = sdk.Send(t.Context(), "a", client.Message{Destination: "c"})
+		network.RequireNoError(err)
+		_, err = sdk.Call(t.Context(), "a", client.Call{Application: "lending", Input: []byte(`{"method":"fund","amount":1}`)})
+		network.RequireNoError(err)
+	}
+	requireOtherWrites()
+	endLimit()
 	if senders.Wait(); failureCount.Load() > 0 {
 		t.Errorf("%d calls of Send failed, expected 0", failureCount.Load())
 	}
-	_, err = sdk.Send(t.Context(), "a", client.Message{Destination: "c"})
-	network.RequireNoError(err)
-	call := client.Call{Application: "lending", Input: []byte(`{"method":"fund","amount":1}`)}
-	_, err = sdk.Call(t.Context(), "a", call)
-	network.RequireNoError(err)
+	requireOtherWrites()
 }
 
 func TestProducerSavesUnorderedMessagesInOrderOverARateLimitedLink(t *testing.T) {
