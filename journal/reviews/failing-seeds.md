@@ -69,4 +69,16 @@ Seeds 4 to 40,000 in steps of 4 ran in groups of 800, each on the newest commit,
 | 32788 | [Fixed](../bugs/retry/relapse-wait-repeats-on-each-dead-path.md) |
 | 17880 | [Open](../bugs/restore/honest-proposer-stays-removed.md) |
 | 7944, 11760, 32996 | [Open](../bugs/retry/channel-between-two-full-quotas.md) |
-| 35664, 36536, 38528, 38744 | `slow_settlement` with `full_application`, like 7944. They were not replayed |
+| 35664, 36536, 38528, 38744 | [Open](../bugs/retry/channel-between-two-full-quotas.md): the same bug, see below |
+
+The last four were replayed at 011fcf5b and at e2c397d6. At the first, each fails `slow_settlement` in the deadline phase with `full_application`. In each, a hub's outbox of 4 KiB refuses the resends of ordered channels,
+and the destination drops those that pass, because the sender's 1,536 `early_bytes` are full. No check of safety fails.
+
+| Seed | Unsettled at 011fcf5b | Refusals by an outbox | Drops by the destination | All `backlog_full` at e2c397d6 |
+|---|---|---|---|---|
+| 35664 | 50 after 247 s | 1,631 | 404 | 407 |
+| 36536 | 65 after 423 s | 1,616 | 543 | 58 |
+| 38528 | 5 after 223 s, and a `needless_expiry` | 886 | 1,012 | 32 |
+| 38744 | 37 after 261 s | 1,196 | 196 | 90 |
+
+All four pass at e2c397d6. That is no fix: changes of the resends have shifted their schedules, and `TestKnownIssueChannelExpiresBetweenTwoFullQuotas` still shows the bug.

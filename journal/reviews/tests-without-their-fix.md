@@ -35,3 +35,19 @@ It now counts them for each comparison, and still requires the exact total.
 | The light client's fix has no test on real processes | `TestRestoreWithAnEarlierBlockTimeFreezesNoLink`, which fails without it |
 | Nor has the last fix of the clocks | `TestUnchangedClockKeepsARefusedStepAcrossAReboot`, which fails without it. Elections after backward steps are still tested only in virtual time |
 | The changed rollback test had no second reader | [It has](changed-tests-rules-3.md) |
+
+## Tests of the fixes after 4201d2d8
+
+Another model reviewer, who wrote none of them, undid each part at e2c397d6. Every test passed without an edit.
+
+| Undone | Fails |
+|---|---|
+| The ledger leaves a message's key unused after a transient refusal | `TestTransientRefusalLeavesItsKeyUnused`, `TestKeyedBatchContinuesAfterAPause`, `TestKeyedWritesSucceedAfterAPause`, and both cases of TypeScript's `TestTransientRefusalLeavesAKeyUnused` |
+| The same for a transaction's key | `TestTransientRefusalLeavesItsKeyUnused`, `TestKeyedWritesSucceedAfterAPause`, and both cases of TypeScript |
+| The same for a call that defers | `TestDeferredCallLeavesItsKeyUnused` |
+| The Go SDK sets `keeps_keys_unused` | `TestKeyedWritesSucceedAfterAPause` |
+| The TypeScript SDK sets it; does not take the refusal for a stored one; does not repeat it by itself | Its test, each time. The last as a timeout |
+| `health` bounds the closed channels; the explorer's list of channels reads all | `TestOnlyAListOfChannelsReadsAllClosedOnes`, each time |
+| The simulator's checker omits a refused checkpoint | `TestCheckpointOfInactiveKeysIsNotWitnessed` |
+| It recognizes a superseded failure | `TestOnlyAnAllowedExecutionSupersedesALostFailure` |
+| It withholds that failure from the audit | **Neither.** The new `TestAuditLacksASupersededFailureOnlyOfALostBlock` does |
