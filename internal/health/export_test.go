@@ -3,5 +3,8 @@ package health
 // ResampleDisks exports resampleDisks to the tests.
 var ResampleDisks = resampleDisks
 
-// ObserveProcesses exports observeProcesses to the tests.
-var ObserveProcesses = (*Observer).observeProcesses
+// NewProcessObserver exports newProcessObserver to the tests.
+var NewProcessObserver = (*Observer).newProcessObserver
+
+// ConfirmNetworkFaults exports confirmNetworkFaults to the tests.
+var ConfirmNetworkFaults = confirmNetworkFaults

@@ -61,7 +61,7 @@ func TestConnectionThatEndsWithoutAReportIsARefusalOnlyOfARefusedClient(t *testi
 			observer, err := health.NewObserver(network.Directory, connection)
 			network.RequireNoError(err)
 			o := newHealthyObservation(network.LoadRegistry())
-			observed := health.ObserveProcesses(observer, t.Context())["relayer-1"]
+			observed := health.NewProcessObserver(observer, t.Context(), o.Registry)(*o.Registry.GetProcess("relayer-1"))
 			o.Processes["relayer-1"], o.Time = observed, observed.EndedAt
 			o.checkProblem(t, "relayer-1", test.cause, test.commands)
 		})

@@ -113,7 +113,13 @@ func (o *Observer) ObserveNetwork(ctx context.Context, window time.Duration, max
 		}
 	}
 	var group sync.WaitGroup
-	group.Go(func() { observed.Processes = o.observeProcesses(ctx) })
+	observeProcess := o.newProcessObserver(ctx, observed.Registry)
+	group.Go(func() {
+		observed.Processes = collectByName(observed.Registry.Records().Processes, processConcurrency,
+			func(process registry.Process) (string, ProcessObservation) {
+				return process.Name, observeProcess(process)
+			})
+	})
 	observed.Ledgers = collectByName(observed.Registry.Records().Ledgers, ledgerConcurrency,
 		func(ledger registry.Ledger) (string, LedgerObservation) {
 			observed := o.observeLedger(ctx, ledger.Name, observed.Registry.Revision())
@@ -124,6 +130,7 @@ func (o *Observer) ObserveNetwork(ctx context.Context, window time.Duration, max
 			return ledger.Name, observed
 		})
 	group.Wait()
+	confirmNetworkFaults(observed, observeProcess)
 	resampleDisks(observed, func(process registry.Process) time.Duration {
 		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 		defer cancel()
@@ -206,16 +213,16 @@ func (o *Observer) ReadRefusals(ctx context.Context, name string) ([]client.Refu
 	return known, err
 }
 
-func (o *Observer) observeProcesses(ctx context.Context) map[string]ProcessObservation {
-	current := o.Client.Registry()
+// newProcessObserver returns a function that observes one process of current.
+func (o *Observer) newProcessObserver(ctx context.Context, current *registry.Registry) func(registry.Process) ProcessObservation {
 	isExternal := newExternalProcessCheck(o.directory, current)
-	return collectByName(current.Records().Processes, processConcurrency, func(process registry.Process) (string, ProcessObservation) {
+	return func(process registry.Process) ProcessObservation {
 		observed := ProcessObservation{Result: *o.fetchReport(ctx, &process, current.Revision()), IsExternal: isExternal(&process)}
 		if observed.Err != nil {
 			observed.Local = readLocalState(o.directory, &process)
 		}
-		return process.Name, observed
-	})
+		return observed
+	}
 }
 
 func collectByName[Item, Value any](

@@ -2,10 +2,13 @@ package health
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
+	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/internal/probe"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 // minPingUptime is the uptime below which a process's peers may still back off from dialling it.
@@ -66,8 +69,32 @@ func (d *diagnosis) describePartition(name string, peers []string) *Problem {
 	if starved := slices.DeleteFunc(append([]string{name}, peers...), hasCPU); len(starved) > 0 {
 		problem.Reason += ", or late because of a lack of CPU on " + formatNames(starved)
 		problem.Remedy = "give " + formatNames(starved) + " more CPU, or lower the load; only if the finding remains, " + problem.Remedy
+		// One starved peer explains only its own silence.
+		isPromptPeer := func(peer string) bool { return !isStarved(d.Processes[peer].Load) }
+		if isStarved(d.Processes[name].Load) || !slices.ContainsFunc(peers, isPromptPeer) {
+			problem.Remedy = fmt.Sprintf(starvationRemedy, formatNames(starved))
+		}
 	}
 	return problem
+}
+
+// confirmNetworkFaults replaces the observation of each process that seems cut off, or whose API alone does not answer,
+// with a second one from observe. It keeps only the peers that were silent both times. A cut lasts, unlike most
+// stalls under load and a stop between two samples.
+func confirmNetworkFaults(observed Observation, observe func(registry.Process) ProcessObservation) {
+	d := &diagnosis{Observation: observed, ledgersByReplica: netdir.MapReplicasToLedgers(observed.Registry), silentPeers: map[string][]string{}}
+	d.diagnosePartitions()
+	suspects := slices.DeleteFunc(slices.Clone(observed.Registry.Records().Processes), func(process registry.Process) bool {
+		replica := d.findReplica(process.Name)
+		lacksAPI := replica != nil && replica.Err != nil && !isClientRefusal(replica.Err) && d.Processes[process.Name].Version > 0
+		return !lacksAPI && len(d.silentPeers[process.Name]) == 0
+	})
+	maps.Copy(observed.Processes, collectByName(suspects, processConcurrency,
+		func(process registry.Process) (string, ProcessObservation) { return process.Name, observe(process) }))
+	for name, sample := range observed.Processes {
+		sample.SilentPeers = slices.DeleteFunc(sample.SilentPeers, func(peer string) bool { return !slices.Contains(d.silentPeers[name], peer) })
+		observed.Processes[name] = sample
+	}
 }
 
 // findOutage returns why the process called name cannot work with peers, or nil.

@@ -3,6 +3,7 @@ package health
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"os"
@@ -41,6 +42,8 @@ type processSymptom struct {
 	hasEmptyMajority bool
 	// isUnstarted is set if that is because the ledger awaits its first start.
 	isUnstarted bool
+	// isStarved is set if a lack of CPU can explain the symptom, and replaces the remedy of its cause.
+	isStarved bool
 }
 
 // describe returns the problem of the processes called names.
@@ -49,13 +52,19 @@ func (s processSymptom) describe(names []string) *Problem {
 	if len(names) > 1 {
 		problem.Reason = "each of " + problem.Reason
 	}
+	if s.isStarved {
+		problem.Reason += "; it waits for a core most of the time, which can explain that"
+		problem.Remedy = fmt.Sprintf(starvationRemedy, "its host")
+		return problem
+	}
 	switch s.cause {
 	case CauseStopped:
 		problem.setRemedy("run %s", "up "+arguments)
 	case CauseFailed:
 		problem.setRemedy("correct that error, then run %s", "up "+arguments)
 	case CauseUnresponsive:
-		problem.setRemedy("send it SIGCONT if it was paused, or run %s and %s", "down "+arguments, "up "+arguments)
+		problem.setRemedy("send it SIGCONT if it was paused, and give its host more CPU or lower the load if that is busy; "+
+			"otherwise run %s and %s", "down "+arguments, "up "+arguments)
 	case CauseUnreachable:
 		problem.setRemedy("check its host, and the network and firewall between this machine and its address")
 	case CauseUnauthorized:
@@ -250,7 +259,7 @@ func (d *diagnosis) listSymptoms(name string, canProbe bool) (symptoms []process
 	switch {
 	case d.isDiverged(name):
 		symptoms = slices.Insert(symptoms, 0, divergenceSymptom)
-	case canProbe && observed.Err != nil && !isServing:
+	case (canProbe || replica != nil && isUnresponsive(&observed)) && observed.Err != nil && !isServing:
 		symptoms = slices.Insert(symptoms, 0, classifyProbeFailure(&observed))
 	case replica == nil || ir.GetCode(replica.Err) == ir.CodeUnauthorized:
 	case ir.GetCode(replica.Err) == ir.CodeOverloaded:
@@ -258,14 +267,16 @@ func (d *diagnosis) listSymptoms(name string, canProbe bool) (symptoms []process
 		symptoms = append(symptoms, processSymptom{cause: CauseOverloaded, detail: detail})
 	case replica.Err != nil:
 		detail := "does not answer on its API port: " + replica.Err.Error()
-		symptoms = append(symptoms, processSymptom{cause: CauseUnreachable, detail: detail, isOutage: true})
+		symptoms = append(symptoms, processSymptom{cause: CauseUnreachable, detail: detail, isOutage: true, isStarved: isStarved(observed.Load)})
 	case observed.Replica.OldestDiskJobAge > maxDiskJobAge:
 		detail := "has waited over " + maxDiskJobAge.String() + " for its disk"
-		symptoms = append(symptoms, processSymptom{cause: CauseDiskStalled, detail: detail, isOutage: true})
+		symptoms = append(symptoms, processSymptom{cause: CauseDiskStalled, detail: detail, isOutage: true, isStarved: isStarved(observed.Load)})
 	case replica.ApplyLag > maxApplyLag && !replica.Recovering && !d.isWaitingForFollowers(replica):
 		symptoms = append(symptoms, newLagSymptom(replica))
 	case d.isDelayingLedger(name):
-		symptoms = append(symptoms, slowDiskSymptom)
+		symptom := slowDiskSymptom
+		symptom.isStarved = isStarved(observed.Load)
+		symptoms = append(symptoms, symptom)
 	default:
 		symptoms = append(symptoms, d.listDiskSymptoms(replica, &observed)...)
 	}
@@ -303,12 +314,17 @@ func (d *diagnosis) listFileSymptoms(name string, observed *ProcessObservation) 
 	return symptoms
 }
 
+// isUnresponsive reports whether the process's port accepted the probe, which then timed out.
+func isUnresponsive(observed *ProcessObservation) bool {
+	return observed.IsConnected && errors.Is(observed.Err, os.ErrDeadlineExceeded)
+}
+
 func classifyProbeFailure(observed *ProcessObservation) processSymptom {
 	newOutage := func(cause Cause, detail string) processSymptom {
 		return processSymptom{cause: cause, detail: "does not answer: " + detail, isOutage: true}
 	}
 	switch local := observed.Local; {
-	case observed.IsConnected && errors.Is(observed.Err, os.ErrDeadlineExceeded):
+	case isUnresponsive(observed):
 		return newOutage(CauseUnresponsive,
 			"it is running and its port is open, but it is paused, blocked or starved of CPU")
 	case errors.Is(observed.Err, errProbeLimit):

@@ -3,6 +3,7 @@ package health
 import (
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/actor"
 	"github.com/fallowmere/hopgate/internal/probe"
 )
 
@@ -12,7 +13,17 @@ const (
 	saturatedLoopFraction, minRunnableCores = 0.9, 0.8
 	// minLoadUptime excludes the replay of the log at a start.
 	minLoadUptime = 20 * time.Second
+	// starvedWaitingCores is the time per second for which the threads of a starved process wait for a core.
+	starvedWaitingCores = 0.5
+
+	starvationRemedy = "give %s more CPU, or lower the load; then repeat this command"
 )
+
+// isStarved reports whether a lack of CPU can explain seconds without an answer. RunQueueRatio alone is also high for
+// an almost idle process that waits for milliseconds.
+func isStarved(load actor.Load) bool {
+	return load.RunQueueRatio >= 1 && load.OwnCores*load.RunQueueRatio >= starvedWaitingCores
+}
 
 // listLoadSymptoms reports a process that cannot keep up, and whether its machine or its own work is the limit.
 func listLoadSymptoms(report *probe.Report) []processSymptom {
