@@ -34,6 +34,8 @@ type Drainer struct {
 	current   *registry.Registry
 	host      string
 	processes []registry.Process
+	// omitted has the selected replicas of retired ledgers that run only in part. They are not drained, and not in processes.
+	omitted []registry.Process
 	// hasNames is set if the selection names its processes.
 	hasNames bool
 }
@@ -58,9 +60,12 @@ func NewDrainer(ctx context.Context, directory netdir.Directory, selection Selec
 		return len(ListReplicaStatuses(ctx, d.probe.credentials, current, id)) == len(current.GetValidators(id).Members)
 	}
 	for _, process := range current.GetAllRecords().Processes {
-		if record := retired[process.Name]; process.Host == d.host && (!d.hasNames || named[process.Name]) &&
-			(record == nil || runsInFull(record.ID)) {
+		switch record := retired[process.Name]; {
+		case process.Host != d.host || d.hasNames && !named[process.Name]:
+		case record == nil || runsInFull(record.ID):
 			d.processes = append(d.processes, process)
+		default:
+			d.omitted = append(d.omitted, process)
 		}
 	}
 	return d, nil
@@ -68,6 +73,9 @@ func NewDrainer(ctx context.Context, directory netdir.Directory, selection Selec
 
 // CountProcesses returns the number of the selected processes.
 func (d *Drainer) CountProcesses() int { return len(d.processes) }
+
+// CountOmittedReplicas returns the number of the host's retired replicas that CountProcesses lacks.
+func (d *Drainer) CountOmittedReplicas() int { return len(d.omitted) }
 
 // IsWholeNetwork reports whether every process is selected.
 func (d *Drainer) IsWholeNetwork() bool {
@@ -193,6 +201,12 @@ func (d *Drainer) CheckQuorums(ctx context.Context) error {
 
 // SetDrained starts or ends the drain of the running processes.
 func (d *Drainer) SetDrained(ctx context.Context, isDrained bool) error {
+	if !isDrained { // An earlier drain may have included them. One that does not answer must not fail the command.
+		_ = forEach(d.omitted, func(process registry.Process) error {
+			_, _ = probe.FetchStatus(ctx, d.probe.credentials, &process, probe.StatusRequest{IsDrained: &isDrained})
+			return nil
+		})
+	}
 	return forEach(d.processes, func(process registry.Process) error {
 		status, err := retrySlowProbe(ctx, &process, func() (probe.Status, error) {
 			return probe.FetchStatus(ctx, d.probe.credentials, &process, probe.StatusRequest{IsDrained: &isDrained})

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -12,6 +13,8 @@ const (
 	maxQueuedLineCount = 4096
 	// logFlushTimeout bounds the wait of a stopping process for an output that blocks.
 	logFlushTimeout = time.Second
+	// logFileWriteTimeout bounds the wait for the write of a line to a file, whose disk may stall.
+	logFileWriteTimeout = 250 * time.Millisecond
 )
 
 // LogQueue passes log lines to an output that may block, such as a collector's pipe. It drops the lines that exceed
@@ -55,4 +58,61 @@ func (q *LogQueue) Close() {
 	case <-q.isFlushed:
 	case <-time.After(logFlushTimeout):
 	}
+}
+
+// fileLogQueue keeps a stalled log file from blocking the event loop. Its Write returns once the file has the line, so that a
+// crash loses none, or after logFileWriteTimeout. Further lines then do not wait until the file has accepted one.
+type fileLogQueue struct {
+	queue *LogQueue
+	// writeSignal has a value if the file has accepted a line since the last receive.
+	writeSignal chan struct{}
+	// mutex serializes Write.
+	mutex     sync.Mutex
+	isStalled bool
+}
+
+// signalingWriter puts a value into signal after each write, unless that is full.
+type signalingWriter struct {
+	output io.Writer
+	signal chan<- struct{}
+}
+
+func (w signalingWriter) Write(line []byte) (int, error) {
+	count, err := w.output.Write(line)
+	select {
+	case w.signal <- struct{}{}:
+	default:
+	}
+	return count, err
+}
+
+func newFileLogQueue(file io.Writer) *fileLogQueue {
+	signal := make(chan struct{}, 1)
+	return &fileLogQueue{queue: NewLogQueue(signalingWriter{output: file, signal: signal}), writeSignal: signal}
+}
+
+// Write implements io.Writer for one line.
+func (q *fileLogQueue) Write(line []byte) (int, error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	select {
+	case <-q.writeSignal:
+		q.isStalled = false
+	default:
+	}
+	count, err := q.queue.Write(line)
+	if !q.isStalled {
+		select {
+		case <-q.writeSignal:
+		case <-time.After(logFileWriteTimeout):
+			q.isStalled = true
+		}
+	}
+	return count, err
+}
+
+// Close waits for the queued lines without a timeout, because the last one tells health why the process has ended.
+func (q *fileLogQueue) Close() {
+	q.queue.lines <- nil
+	<-q.queue.isFlushed
 }

@@ -133,7 +133,9 @@ func Run(ctx context.Context, config Config) error {
 			return err
 		}
 		defer logFile.Close()
-		n.LogOutput = logFile
+		queue := newFileLogQueue(logFile)
+		defer queue.Close()
+		n.LogOutput = queue
 	}
 	if n.logger, err = newLogger(n.LogOutput, n.Name); err != nil {
 		return err

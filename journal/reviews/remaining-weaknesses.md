@@ -38,7 +38,7 @@ The bugs that are open today are the [known issues](../../README.md#known-issues
 Model testers and developers reported these from reading, or saw them once.
 
 - A client's deferred messages waited up to 34 s behind another client's 6,000.
-- `health` does not name the disk if the writes of both the data and the log file stall. It prints separate `ledger restore` commands for ledgers that need one together.
+- `health` prints separate `ledger restore` commands for ledgers that need one together.
 - The archiver exits with a clear error if the first line of its active segment is damaged, because a newer format looks the same.
 - A restore can drop a block that only a follower has shown, if that follower and the leader both crash before their next log write.
 - An idle channel can copy a route whose hub died in the last 5 s, so that messages with very short timeouts expire.

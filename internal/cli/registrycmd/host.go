@@ -65,7 +65,7 @@ func newHostReplaceCommand(c *command.Context) *cobra.Command {
 // openDrainer fails for a host without processes.
 func openDrainer(ctx context.Context, c *command.Context, host string) (*deploy.Drainer, error) {
 	drainer, err := deploy.NewDrainer(ctx, c.Directory, deploy.Selection{Host: host})
-	if err == nil && drainer.CountProcesses() == 0 {
+	if err == nil && drainer.CountProcesses()+drainer.CountOmittedReplicas() == 0 {
 		return nil, ir.Errorf(ir.CodeInvalidArgument, "no process has the host %q; `hopgate ps` shows the hosts", host)
 	}
 	return drainer, err

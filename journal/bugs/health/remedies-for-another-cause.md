@@ -16,7 +16,7 @@ The cause `partition` stays for starved processes. Dropping the finding would hi
 
 **Refuted.** An archive that has lost its last segment reports a defect, because the synced index is beyond its records (`TestLostLastSegmentIsADefect`).
 `health` need not name a replica of ea271bc that blocks a recovery: that release cannot run beside this one.
-With a replica's disk at 64 KiB/s and its log output on a full pipe, `health` named the disk in 2 of 2 runs. So did 54749450, so that set-up is not the one that hid it there.
+With a replica's disk at 64 KiB/s and its log output on a full pipe, `health` named the disk in 2 of 2 runs. So did 54749450, so that set-up is not the one that hid it there. [A stalled log file](stalled-log-file-hides-the-disk.md) was.
 
 **Open, without an attempt.** Each has an expected-failure test: a dry run of a restore skips no witness; `messages --failed --sender` lists the messages of every caller;
 a complete archive can be unverified after a restore below rules version 4; an index of ea271bc can hide a repaired record; and the TypeScript SDK refuses a batch with two

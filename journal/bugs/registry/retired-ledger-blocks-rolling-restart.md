@@ -22,4 +22,7 @@ The first version ignored a ledger of which a majority had no original disk. A m
 **Cost.** A replica that does not answer costs one probe timeout of 2 s in `restart --rolling`, and two in `up`.
 
 **Drains.** A model tester showed the same for `host drain`: with one replica stopped or paused, it waited 30 s for a retired leader's handover, and failed. A drain now includes a retired ledger's replica only while all of them answer.
-`TestRetiredLedgerThatRunsInPartFailsNoDrain` failed without that. Why the two running followers did not take over is not established. `host resume` skips such a replica too, so it can stay drained until its ledger is whole and the command is repeated.
+`TestRetiredLedgerThatRunsInPartFailsNoDrain` failed without that. Why the two running followers did not take over is not established.
+
+A model tester (the core) then showed that both commands called a host unknown if such a replica was its only process, and that `host resume` left the replica drained.
+The host is now known, and `host resume` also asks the omitted replicas, without failing for a silent one (`TestHostWithOnlyAReplicaOfAPartlyStoppedRetiredLedgerResumes`).

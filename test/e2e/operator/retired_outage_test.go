@@ -3,13 +3,16 @@
 package operator_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/fallowmere/hopgate/internal/deploy"
 	"github.com/fallowmere/hopgate/internal/testnet"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 // requireUpAndRollingRestart runs both commands without names, and checks that they ignore the state of the retired b.
@@ -106,5 +109,31 @@ func TestRetiredLedgerThatRunsInPartFailsNoDrain(t *testing.T) {
 	for _, name := range listReplicas("b") {
 		d.MustRun("host", "drain", current.GetProcess(name).Host)
 		d.MustRun("host", "resume", current.GetProcess(name).Host)
+	}
+}
+
+func TestHostWithOnlyAReplicaOfAPartlyStoppedRetiredLedgerResumes(t *testing.T) {
+	t.Parallel()
+	hostsFile := "hosts:\n"
+	for index := range 10 {
+		hostsFile += fmt.Sprintf("- {name: host%d, address: 127.0.0.1}\n", index)
+	}
+	network := testnet.Start(t, testnet.Options{Topology: pairTopology, InitFlags: []string{"--hosts", testnet.WriteFile(t, "hosts.yaml", hostsFile)}})
+	processes := network.LoadRegistry().Records().Processes
+	index := slices.IndexFunc(processes, func(process registry.Process) bool {
+		sharesHost := func(other registry.Process) bool { return other.Host == process.Host && other.Name != process.Name }
+		return strings.HasPrefix(process.Name, "b-") && !slices.ContainsFunc(processes, sharesHost)
+	})
+	if index < 0 {
+		t.Fatalf("the processes are %+v, expected a replica of b with a host of its own", processes)
+	}
+	replica := processes[index]
+	network.MustRun("ledger", "retire", "b")
+	network.MustRun("host", "drain", replica.Host)
+	network.MustRun("down", slices.DeleteFunc(listReplicas("b"), func(name string) bool { return name == replica.Name })[0])
+	network.MustRun("host", "drain", replica.Host)
+	network.MustRun("host", "resume", replica.Host)
+	if output := network.MustRun("ps"); strings.Contains(output, "drained") {
+		t.Errorf("ps prints %s, expected no drained replica", output)
 	}
 }
