@@ -274,11 +274,15 @@ func mergeEqualQueues(statuses []Status) (merged []Status) {
 	return merged
 }
 
-// ClearDebts ends the debts at the rate limit of each link that isUnlimited.
-func (t *Table) ClearDebts(isUnlimited func(ir.LinkID) bool) {
+// SetRateLimits repays the debts until now at the former rate limits, and from then on at those of getRateLimit. A result of 0
+// ends the debts at that link.
+func (t *Table) SetRateLimits(getRateLimit func(ir.LinkID) uint32, now ir.Time) {
 	for queue, l := range t.limiters {
-		if l.isFixed && isUnlimited(queue.Link) {
-			l.debts = debts{}
+		if l.isFixed {
+			l.debts.repay(l.rate, now)
+			if l.rate = rateLimitFraction * float64(getRateLimit(queue.Link)); l.rate == 0 {
+				l.debts = debts{}
+			}
 		}
 	}
 }

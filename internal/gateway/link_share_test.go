@@ -132,3 +132,25 @@ func TestRemovalOfARateLimitEndsTheDebtsAtIt(t *testing.T) {
 	f.alpha.ResetAdmission(nil)
 	expectCode(t, f.submitAsAdministrator(send), "")
 }
+
+func TestInterimRateLimitRepaysTheDebtsAtBothEndsOfItsLink(t *testing.T) {
+	for _, interimLimit := range []uint32{0, 10_000} {
+		t.Run(strconv.Itoa(int(interimLimit)), func(t *testing.T) {
+			f, send := newLimitedFixture(t, 5), newSizedSend(gamma, 0)
+			expectCode(t, f.submitAsAdministrator(repeatSend(1000, send)...), "")
+			f.Run(5 * ir.Second)
+			f.reviseLink("beta", "gamma", func(link *registry.Link) { link.RateLimit = interimLimit })
+			f.Settle(ir.Minute)
+			f.Run(10 * ir.Second)
+			f.reviseLink("beta", "gamma", func(link *registry.Link) { link.RateLimit = 5 })
+			send.Timeout = 20 * ir.Second
+			ids := f.sendHeavy(5, send)
+			f.Run(10 * ir.Second)
+			expectEqual(t, "the verdict of another client's message", f.getSourceStatus(ids[4]).Verdict, ir.VerdictExecuted)
+			expectCode(t, f.submitAsAdministrator(send), "")
+			f.Run(2 * ir.Second)
+			f.alpha.ResetAdmission(nil)
+			expectCode(t, f.submitAsAdministrator(send), "")
+		})
+	}
+}

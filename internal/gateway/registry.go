@@ -49,7 +49,7 @@ func (g *Gateway) activateRegistry() {
 		g.destination.RecheckWaiting()
 	}
 	g.admission.ResetForgeryBudgets()
-	g.admission.RepayAppliedDebts()
+	g.admission.RepayAppliedDebts(before)
 	g.links.ReleaseRemovedLinks()
 	g.source.RefreshRoutes()
 }

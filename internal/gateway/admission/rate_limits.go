@@ -2,6 +2,7 @@ package admission
 
 import (
 	"github.com/fallowmere/hopgate/internal/congestion"
+	"github.com/fallowmere/hopgate/internal/gateway/quota"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -25,16 +26,29 @@ func (c *Controller) ChargeRateLimits(client string, sent []ir.MessageID) {
 	}
 }
 
-// RepayAppliedDebts follows a revision. The time before it repays at the former rate limits, and the removal of a limit
-// ends the debts at it.
-func (c *Controller) RepayAppliedDebts() {
-	c.appliedLimits.Advance(c.parts.Block.Time)
-	isUnlimited := func(link ir.LinkID) bool {
-		profile := c.parts.Block.Registry.GetProfile(link)
-		return profile == nil || profile.Link.RateLimit == 0
+// RepayAppliedDebts follows a revision of former. At both ends of a link, the time before it repays at the former rate limit,
+// and the removal of a limit ends the debts at it.
+func (c *Controller) RepayAppliedDebts(former *registry.Registry) {
+	now := c.parts.Block.Time
+	getCurrentLimit := func(link ir.LinkID) uint32 { return getRateLimit(c.parts.Block.Registry, link) }
+	c.appliedLimits.Advance(now)
+	c.appliedLimits.SetRateLimits(getCurrentLimit, now)
+	c.view.queues.limits.SetRateLimits(getCurrentLimit, now)
+	for id, link := range c.view.links {
+		if formerLimit := int64(getRateLimit(former, id)); formerLimit > 0 {
+			link.packetBudget.Refill(now, formerLimit, formerLimit)
+		} else {
+			link.packetBudget = quota.TokenBucket{}
+		}
 	}
-	c.appliedLimits.ClearDebts(isUnlimited)
-	c.view.queues.limits.ClearDebts(isUnlimited)
+}
+
+// getRateLimit returns the rate limit of link in current, or 0 if it has none or is removed.
+func getRateLimit(current *registry.Registry, link ir.LinkID) uint32 {
+	if profile := current.GetProfile(link); profile != nil {
+		return profile.Link.RateLimit
+	}
+	return 0
 }
 
 func newRateLimitLoad(profile *registry.Profile, count float64) congestion.Load {
