@@ -130,6 +130,7 @@ func (d *Destination) ReceiveAttempt(packet *ir.Packet, header *ir.Header) *ir.E
 	}
 	d.releaseResults(stream, attempt.Settled)
 	d.closeEarlierIncarnations(stream, stream.SourceSettled)
+	d.closeSupersededIncarnations(stream)
 	if verdict := stream.Decided.Get(header.ID.Sequence); verdict != 0 {
 		d.block.Totals.RepeatedAttempts++
 		d.scheduleAcknowledgement(stream, attempt).Sequences.Add(header.ID.Sequence)
