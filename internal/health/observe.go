@@ -130,7 +130,10 @@ func (o *Observer) ObserveNetwork(ctx context.Context, window time.Duration, max
 			return ledger.Name, observed
 		})
 	group.Wait()
-	confirmNetworkFaults(observed, observeProcess)
+	confirmNetworkFaults(observed, func(process registry.Process) ProcessObservation {
+		timeutil.Sleep(ctx, reprobeDelay) // The probe fails if ctx has ended.
+		return observeProcess(process)
+	})
 	resampleDisks(observed, func(process registry.Process) time.Duration {
 		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 		defer cancel()

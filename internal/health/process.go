@@ -22,6 +22,8 @@ const (
 	maxApplyLag    = 3 * time.Second
 	maxDiskJobAge  = 10 * time.Second
 	maxClockOffset = time.Second
+	// apiStartDelay is the uptime at the start of an observation below which a replica's API may not listen yet.
+	apiStartDelay = 2 * time.Second
 	// expiryWarningPeriod is how long before its expiry a certificate gives a finding.
 	expiryWarningPeriod = 14 * 24 * time.Hour
 
@@ -265,6 +267,8 @@ func (d *diagnosis) listSymptoms(name string, canProbe bool) (symptoms []process
 	case ir.GetCode(replica.Err) == ir.CodeOverloaded:
 		detail := "runs, but gives this client no status: " + replica.Err.Error()
 		symptoms = append(symptoms, processSymptom{cause: CauseOverloaded, detail: detail})
+	case replica.Err != nil && observed.Version > 0 && observed.Uptime < observed.EndedAt.Sub(d.Time)+apiStartDelay:
+		symptoms = append(symptoms, processSymptom{cause: CauseRecovering, detail: "has just started, and its API did not answer yet", isOutage: true})
 	case replica.Err != nil:
 		detail := "does not answer on its API port: " + replica.Err.Error()
 		symptoms = append(symptoms, processSymptom{cause: CauseUnreachable, detail: detail, isOutage: true, isStarved: isStarved(observed.Load)})

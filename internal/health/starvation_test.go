@@ -83,6 +83,9 @@ func TestNetworkFaultIsReportedOnlyIfASecondProbeConfirmsIt(t *testing.T) {
 			o.editProcess("B-r2", func(p *health.ProcessObservation) { p.StartedAt = o.Time.Add(-3 * time.Second) })
 		}, func(observation) {}, health.CauseUnreachable, "[]"},
 		{"the API stays closed", observation.failAPI, func(observation) {}, health.CauseUnreachable, "[]"},
+		{"the process has restarted", observation.failAPI, func(o observation) {
+			o.editProcess("B-r2", func(p *health.ProcessObservation) { p.Uptime = time.Second })
+		}, health.CauseRecovering, "[[up B-r2]]"},
 		{"the process stops", observation.failAPI, func(o observation) {
 			o.failProbe("B-r2", syscall.ECONNREFUSED, health.LocalState{})
 		}, health.CauseStopped, "[[up B-r2]]"},
