@@ -27,6 +27,9 @@ const (
 	// expiryWarningPeriod is how long before its expiry a certificate gives a finding.
 	expiryWarningPeriod = 14 * 24 * time.Hour
 
+	// reloadErrorText is in an answer of a replica's API that has the same code as a failed connection.
+	reloadErrorText = "is stopping or reloading its state"
+
 	installationRemedy = "run `hopgate bundle --host HOST --output DIRECTORY`, " +
 		"and copy processes/ and revisions/ to that host"
 	// containerRemedy follows a remedy with up. Only a container's own volume shows that the process runs in one.
@@ -269,6 +272,8 @@ func (d *diagnosis) listSymptoms(name string, canProbe bool) (symptoms []process
 		symptoms = append(symptoms, processSymptom{cause: CauseOverloaded, detail: detail})
 	case replica.Err != nil && observed.Version > 0 && observed.Uptime < observed.EndedAt.Sub(d.Time)+apiStartDelay:
 		symptoms = append(symptoms, processSymptom{cause: CauseRecovering, detail: "has just started, and its API did not answer yet", isOutage: true})
+	case replica.Err != nil && strings.Contains(replica.Err.Error(), reloadErrorText):
+		symptoms = append(symptoms, processSymptom{cause: CauseRecovering, detail: reloadErrorText, isOutage: true})
 	case replica.Err != nil:
 		detail := "does not answer on its API port: " + replica.Err.Error()
 		symptoms = append(symptoms, processSymptom{cause: CauseUnreachable, detail: detail, isOutage: true, isStarved: isStarved(observed.Load)})

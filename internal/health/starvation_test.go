@@ -86,6 +86,9 @@ func TestNetworkFaultIsReportedOnlyIfASecondProbeConfirmsIt(t *testing.T) {
 		{"the process has restarted", observation.failAPI, func(o observation) {
 			o.editProcess("B-r2", func(p *health.ProcessObservation) { p.Uptime = time.Second })
 		}, health.CauseRecovering, "[[up B-r2]]"},
+		{"the API answers that the replica is stopping", func(o observation) {
+			o.Ledgers["B"].Replicas[1].Err = ir.Errorf(ir.CodeUnavailable, "the replica is stopping or reloading its state; use another one")
+		}, func(observation) {}, health.CauseRecovering, "[[up B-r2]]"},
 		{"the process stops", observation.failAPI, func(o observation) {
 			o.failProbe("B-r2", syscall.ECONNREFUSED, health.LocalState{})
 		}, health.CauseStopped, "[[up B-r2]]"},

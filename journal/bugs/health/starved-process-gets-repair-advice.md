@@ -25,6 +25,8 @@ Nine loops ran `health`. One run each:
 | e2c397d6 | 237 | 9 | 1 | 0 | 0 |
 | With the fix | 236 | 0 | 0 | 0 | 4 |
 
+With one busy loop, in which the processes answer more often, 167 runs of the fixed binary had no such advice either.
+
 **Tests.** `TestStarvedProcessGetsNoAdviceToRepairItsNetworkOrDisk`, `TestNetworkFaultIsReportedOnlyIfASecondProbeConfirmsIt`, `TestReplicaWithAnOpenPortIsUnresponsiveAlsoIfEveryProbeTimesOut`
 and `TestStarvedPeerDoesNotExplainTheCutsToOthers`.
 
