@@ -29,6 +29,6 @@ func (c *Client) checkConfirmation(replica *endpoint) error {
 			"the registry has forked: the revisions of replica %s differ from the client's", replica.name)}
 	}
 	return &replicaError{answered: true, cause: ir.Errorf(ir.CodeUnavailable,
-		"the certificate of replica %s may be revoked: on every ledger, fewer than half of the replicas answer "+
-			"a poll for revisions", replica.name)}
+		"replica %s cannot be checked against the revoked certificates: on every ledger, fewer than half of the "+
+			"replicas answer a poll for revisions", replica.name)}
 }

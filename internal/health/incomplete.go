@@ -16,7 +16,7 @@ func (d *diagnosis) diagnoseIncompleteLists(ledger *registry.Ledger) (findings [
 			problem := newProblem(CauseListIncomplete, "the list of the %s of %s is incomplete: %v", listName, ledger.Name, err)
 			findings = append(findings, Finding{
 				Kind: kind, Name: ledger.Name, Condition: Unknown, Ledgers: []string{ledger.Name},
-				Problem: *problem.setRemedy("finish any upgrade of its replicas, and repeat the command"),
+				Problem: *problem.setRemedy("lower the load if it is high, finish any upgrade of its replicas, and repeat the command"),
 			})
 		}
 	}

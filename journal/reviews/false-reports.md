@@ -6,7 +6,7 @@ Each known false report of `health`, `status`, `ps`, `bench`, `metrics` and the 
 | Symptom | Verdict | Test or evidence |
 |---|---|---|
 | `health` advises repairing the network of processes that lack CPU | Still occurred, also as `unreachable` and `disk_stalled`. [Fixed](../bugs/health/starved-process-gets-repair-advice.md) | `TestStarvedProcessGetsNoAdviceToRepairItsNetworkOrDisk`, `TestNetworkFaultIsReportedOnlyIfASecondProbeConfirmsIt` |
-| `health` advises a revocation for load | [Fixed](../bugs/health/racing-relayers-named-as-a-replay.md) for racing relayers. Not seen under starvation | `TestDiagnose`: a relayer that loses the race for every batch |
+| `health` advises a revocation for load | [Fixed](../bugs/health/racing-relayers-named-as-a-replay.md) for racing relayers. Under starvation only a quoted error said "may be revoked", which is reworded | `TestDiagnose`: a relayer that loses the race for every batch |
 | `health` calls its client revoked if a process stops, or has too many probes | [Fixed](../bugs/health/remedies-for-stopping-and-contained-processes.md) | `TestConnectionThatEndsWithoutAReportIsARefusalOnlyOfARefusedClient` |
 | "0 ms late" of a queue for which sends are refused | Fixed | `TestLimitedQueueWithoutADelayIsNotCalledLate` |
 | `health` takes over 25 s at the peak after a restart | Open, and not run again | None: it needs the full size. The README has its load |

@@ -26,6 +26,7 @@ Nine loops ran `health`. One run each:
 | With the fix | 236 | 0 | 0 | 0 | 4 |
 
 With one busy loop, in which the processes answer more often, 167 runs of the fixed binary had no such advice either.
+But 15 of their findings quoted the SDK's error that a replica's certificate "may be revoked", because too few replicas had answered a poll. Both SDKs now say that the replica "cannot be checked against the revoked certificates".
 
 **Tests.** `TestStarvedProcessGetsNoAdviceToRepairItsNetworkOrDisk`, `TestNetworkFaultIsReportedOnlyIfASecondProbeConfirmsIt`, `TestReplicaWithAnOpenPortIsUnresponsiveAlsoIfEveryProbeTimesOut`
 and `TestStarvedPeerDoesNotExplainTheCutsToOthers`.

@@ -26,7 +26,7 @@ export class Confirmation {
     await (this.#runningPoll ??= this.pollAnyLedger().finally(() => (this.#runningPoll = undefined)));
     if (this.#isRecent()) return;
     const cause = "on every ledger, fewer than half of the replicas answer a poll for revisions";
-    throw new ReplicaError("unavailable", `the certificate of replica ${replicaName} may be revoked: ${cause}`, true);
+    throw new ReplicaError("unavailable", `replica ${replicaName} cannot be checked against the revoked certificates: ${cause}`, true);
   }
 
   /** Returns `answer`, or its final refusal, after `checkReplica`. */
