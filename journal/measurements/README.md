@@ -27,3 +27,4 @@ Runs and profiles, the failed ones included. Each names its commit.
 - [One slow machine among small ones](small-machines-slow-one.md)
 - [The peak, large payloads and bursts on one large machine](one-large-machine.md)
 - [Overload and neighbours on a small network](overload-on-a-small-network.md)
+- [A power loss of all machines](power-loss-of-all-machines.md)

@@ -21,7 +21,7 @@ One loss came 6 s into the previous recovery, and the machines then started 1 or
 
 **Both are missed drain timeouts. Neither run reported a repeated, reordered or changed outcome.**
 
-On 16 × 2, 1,981,091 of 2,281,180 sends executed, 1,160 expired and 927 met a closed channel. Most of the others were refused. Three sources still had unsettled messages at the timeout, so the readers of their outcome logs lacked 154.
+On 16 × 2, 1,981,091 of 2,281,180 sends executed, 1,160 expired (some are probes with a short timeout) and 927 met a closed channel. Most of the others were refused. Three sources still had unsettled messages at the timeout, so the readers of their outcome logs lacked 154.
 I followed the three named messages and one of the 154. Each had executed before the timeout, over a detour with two or three optimistic links, and presumably waited for its acknowledgement. Four minutes later no message was unsettled.
 
 On 8 × 2, only 43,407 of 644,215 sends had reached an inbox when the checker read them. It then read statuses for six minutes, and reported the 8,644 that had executed meanwhile as `executed_yet_missing`.

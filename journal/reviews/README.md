@@ -60,3 +60,5 @@ Second readings of designs, code, promises and changed tests.
 - [The remedies of `health` for hangs and lockouts](remedies-of-hangs.md)
 - [Tests that changed after 4201d2d8, and their second readers](changed-tests-hangs-and-limits.md)
 - [The check of clients' requests after the fixes of hangs and limits](promise-check-hangs-and-limits.md)
+- [The false reports of 54749450](false-reports.md)
+- [False statements of the manual, and the list of open bugs](false-statements-of-the-manual.md)

@@ -20,3 +20,5 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [A restored lender kept a payment for collateral that lending 1 had released](loan-repaid-before-upgrade-is-paid-twice.md) | `TestLateFailureOfALiquidationRefundsNoRepayment` |
 | [A fan-out that starts by itself stopped for good](governance-fan-out-stops.md) |  |
 | [A proposal's report omitted a ledger from the start of its retirement](proposal-report-omits-retired-ledger.md) | `TestReportKeepsTheProgressOfARetiredLedger` |
+| [Open: a deferred message that could run expires behind another client's](deferred-message-expires-behind-others.md) | `TestKnownIssueDeferredMessageExpiresBehindThoseOfAnotherClient` |
+| [After a power loss, a replay by an edited build changed a confirmed result](edited-build-after-a-power-loss.md) | `TestEditedBuildChangesNoResultAfterAPowerLoss` |

@@ -28,3 +28,4 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [Two restores without an archiver run caused a false gap](unarchived-incarnation-causes-false-gap.md) | `TestUnarchivedIncarnationCausesNoGapAfterAllArchivedRecordsArePruned` |
 | [The upgrade steps left the archiver of ea271bc running](upgrade-leaves-old-archiver.md) |  |
 | [The archiver stalled on a large record, on many revisions and on a certificate](archiver-stalls-in-silence.md) | `TestStreamWhoseBytesArriveIsNotSilent` |
+| [A damaged first line of a segment stopped the archiver](damaged-first-line-stops-the-archiver.md) | `TestWriterContinuesASegmentWithADamagedFirstLine` |

@@ -61,3 +61,6 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [A full link was reported as a partition](full-link-is-reported-as-a-partition.md) | `TestFullLinkIsNotReportedAsAPartition` |
 | [After one false claim, `health` called every challenged claim false](old-false-claim-accuses-a-proposer.md) | `TestDiagnose` |
 | [`health` gave a new ledger two wrong remedies](new-ledger-has-wrong-remedies.md) | `TestNewLedgerIsNotReportedAsUnrecoverable` |
+| [Reports of stopping processes, containers, pending links and retired replicas](remedies-for-stopping-and-contained-processes.md) | `TestConnectionThatEndsWithoutAReportIsARefusalOnlyOfARefusedClient` |
+| [A stalled log file hid the stalled disk](stalled-log-file-hides-the-disk.md) | `TestStalledLogFileDelaysOneLineAndLosesNone` |
+| [`health` advised repairing the network or a disk of a process that only lacked CPU](starved-process-gets-repair-advice.md) | `TestStarvedProcessGetsNoAdviceToRepairItsNetworkOrDisk` |

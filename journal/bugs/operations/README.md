@@ -64,3 +64,4 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [A member that was declared lost never rejoined](declared-lost-member-never-rejoins.md) | `TestMembersThatWereDeclaredLostRejoin` |
 | [The audit reported a correct resolution of a failed message as a violation](audit-rejects-resolution-as-failed.md) | `TestResolutionAsFailedAgreesOnlyWithAFailure` |
 | [A transport test timed out on overloaded cores](stalled-peer-test-times-out.md) | `TestStalledPeerBoundsTheQueueAndBlocksNoOtherPeer` |
+| [`chaos random` exited 1 without a violation](chaos-fails-without-a-violation.md) | `TestDeadlineInsideAReadIsReportedAsADeadline` |

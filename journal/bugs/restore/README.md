@@ -91,3 +91,6 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [A ledger that was lost without a backup blocked the restore of another](neighbour-lost-without-a-backup.md) | `TestSequencerIsRestoredAlthoughAnotherLedgerHasNoBackup` |
 | [Open: a restore leaves an honest proposer removed if another one is left](honest-proposer-stays-removed.md) | `TestKnownIssueRestoreLeavesAnHonestProposerRemoved` |
 | [Open: after the loss of every ledger, one missing backup blocks the restore of the others](total-loss-needs-every-backup.md) | `TestKnownIssueLossOfEveryLedgerNeedsEveryBackup` |
+| [A forced recovery on volume snapshots did not wait for the surviving disk](forced-snapshots-skip-survivor.md) | `TestForcedVolumeSnapshotsWaitForASurvivor` |
+| [Open: a restored source resends its kept messages late](kept-messages-are-resent-late.md) | `TestKnownIssueRestoredSourceLetsKeptMessagesExpire` |
+| [A second restore from a newer backup revived a lost message](newer-backup-revives-lost-message.md) | `TestNewerBackupRevivesNoMessageThatWasSentAgain` |

@@ -94,3 +94,6 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [A refusing producer took its own batch interval for an overload](batch-interval-counts-as-overload.md) | `TestWaitForTheBatchIntervalIsNoOverload` |
 | [`activate-rules` failed valid sends without a key](activation-fails-unkeyed-sends.md) | `TestKeyedSendIsScopedBeforeItsProducerLearnsOfTheActivation` |
 | [The proof of a resolved message failed with `unknown_message`](proof-of-resolved-message-is-unknown-message.md) | `TestProofOfAResolvedMessageAdvisesNoWait` |
+| [`messages --failed --batch` succeeded without some messages of an ordered channel](failed-batch-skips-pruned-messages.md) | `TestFailedListNamesOrderedMessagesThatBothLogsHavePruned` |
+| [A second process overtakes an ordered message of unknown fate](second-process-overtakes.md) | `TestKnownIssueSecondProcessOvertakesAMessageWithoutAKey` |
+| [A producer reported an unknown fate for a transaction that was only refused](transmission-after-not-leader-has-unknown-fate.md) | `TestUnansweredTransactionBehindARefusedOneStopsItsChannel` |
