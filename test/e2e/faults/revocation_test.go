@@ -31,7 +31,8 @@ links:
 	for _, action := range []chaos.Action{chaos.ActionFalseClaim, chaos.ActionForge} {
 		ctx, cancel := context.WithCancel(t.Context())
 		var results []chaos.StepResult
-		options := chaos.ScheduleOptions{Seed: 1, Duration: time.Hour, Interval: 5 * time.Second, Actions: []chaos.Action{action}}
+		// The first forgeries of this seed reach the check of their epoch.
+		options := chaos.ScheduleOptions{Seed: 3, Duration: time.Hour, Interval: 5 * time.Second, Actions: []chaos.Action{action}}
 		err := injector.RunSchedule(ctx, options, func(result chaos.StepResult) {
 			results = append(results, result)
 			cancel()
