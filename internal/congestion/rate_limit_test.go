@@ -3,6 +3,7 @@ package congestion
 import (
 	"testing"
 
+	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -40,4 +41,19 @@ func TestMixedPayloadSizesBelowARateLimitStartNoLimit(t *testing.T) {
 	}
 	table.SetHints(1, []Hint{{Queue: limitedLink, Time: now, Delay: 400, Arrivals: Arrivals{Rate: 300, Share: 150}}}, now)
 	expectAtMost(t, "the limit after a stall", table.limiters[limitedLink].rate, 0)
+}
+
+// A hint has the cost of the arrivals, and a source converts it to packets by the sizes of its own messages.
+func TestKnownIssueAnotherSourcesLargePayloadsStartALimitAtAStall(t *testing.T) {
+	var table Table
+	var meter Meter
+	now := modelStart
+	for ; now < modelStart.Add(5*ir.Second); now = now.Add(250) {
+		table.Charge("client", newLinkLoad(200, 40, 1), now)
+		table.Advance(now)
+		meter.AddCost(2, 40, now)
+		meter.AddCost(3, 4*GetCost(60_000), now)
+	}
+	table.SetHints(1, []Hint{{Queue: limitedLink, Time: now, Delay: 400, Arrivals: meter.GetArrivals(now)}}, now)
+	knownissue.Expect(t, table.limiters[limitedLink].rate > 0, "a stall starts a limit on a link that gets 176 of its 200 messages/s")
 }

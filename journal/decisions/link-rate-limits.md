@@ -9,7 +9,7 @@ A first model tester found [four regressions](../bugs/limits/withheld-bursts-reg
 
 A paced backlog needs the deadlines of new messages and of waiting ones in one order, which the scheduler's groups lack. Each fix so far had added a case, and one of them also made every ledger write four blocks per second.
 The old bug needs large transactions on a limited link, and is in 54749450. The new ones hit a steady client below its limit, so they are worse. One independent fix of those commits stays: the removal of a limit ends the debts at it (`TestRemovalOfARateLimitEndsTheDebtsAtIt`).
-After the undo, the second tester saw a congestion limit start without an overload in two single runs, and refuse nothing: at a stall of 1 s beside another source's large payloads, and during an outage's drain. Neither has a test.
+After the undo, the second tester saw a congestion limit start without an overload in two single runs, and refuse nothing: at a stall of 1 s beside another source's large payloads, and during an outage's drain. `TestKnownIssueAnotherSourcesLargePayloadsStartALimitAtAStall` shows the first: a hint has only the arrivals' cost, and a count of packets in it would change its format.
 The three expected failures of K44 are back, with a fourth for a lasting load.
 
 ## Problem
