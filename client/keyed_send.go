@@ -65,7 +65,9 @@ func (p *Producer) enqueueKeyedSend(ctx context.Context, send *ir.Send, message 
 // isStoredRefusal reports whether refusal, the result of a send with an ir.SendKey or nil, is certain to be that key's
 // stored result. Any other says nothing about an earlier or a later write with the key.
 func isStoredRefusal(refusal *ir.Error) bool {
-	if refusal != nil && (refusal.Code == ir.CodeRateLimited || refusal.Code == ir.CodeBacklogFull) {
+	// Rules version 4 stores a send's own backlog_full without the prefix. Unlike one for the share of keys, it advises a retry.
+	if refusal != nil && (refusal.Code == ir.CodeRateLimited ||
+		refusal.Code == ir.CodeBacklogFull && !strings.Contains(refusal.Detail, " retry ")) {
 		return strings.HasPrefix(refusal.Detail, ir.StoredPrefix)
 	}
 	return refusal != nil && !refusal.IsUnstoredRefusal() && !strings.HasPrefix(refusal.Detail, ir.NotRunPrefix) &&

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -43,6 +44,24 @@ func TestProducerRepeatsARateLimitedKeyUnlessItsRefusalIsStored(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestStoredBacklogRefusalOfRulesVersion4IsDefinite(t *testing.T) {
+	const backlogDetail = "A holds 9 bytes of unsettled messages, its limit is 9; retry when they have settled"
+	for detail, isStored := range map[string]bool{
+		backlogDetail: true, ir.UnstoredPrefix + backlogDetail: false, "the ledger remembers 9 producers already": false,
+	} {
+		runInVirtualTime(t, func(t *testing.T) {
+			ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(*ir.ClientTransaction) fault {
+				return fault{operationRefusal: ir.CodeBacklogFull, firstDetailPrefix: detail}
+			})
+			ledger.rulesVersion.Store(4)
+			err := <-startKeyedSend(t, newProducer(t, sdk, client.ProducerOptions{}), "m1")
+			if ir.GetCode(err) != ir.CodeBacklogFull || errors.Is(err, client.ErrEarlierWriteUnknown) == isStored {
+				t.Errorf("the error is %v, expected backlog_full that is definite: %t", err, isStored)
+			}
+		})
+	}
 }
 
 // A resend would get the key's stored refusal forever.

@@ -155,6 +155,7 @@ func (t *Table) registerProducer(p *producer) {
 
 // checkProducerShares says whether the sender's shares have room for p and for another response, and for reserveCount
 // reserves if p is new.
+// No detail may contain " retry ", by which the SDKs recognize a stored refusal of rules version 4.
 func (t *Table) checkProducerShares(p *producer, reserveCount uint64) *ir.Error {
 	shares := t.shares
 	if p.isKnown || !t.block.HasRulesV5() {

@@ -34,3 +34,14 @@ test("the conflict of another key says nothing about this one", async () => {
   await assert.rejects(failWrite(fates, ["key"], conflict), conflict);
   await assert.rejects(failWrite(fates, ["key"], new ChannelGapError(conflict)), EarlierWriteUnknownError);
 });
+
+test("the stored backlog_full of rules version 4 is definite", async () => {
+  const backlogDetail = "a holds 9 bytes of unsettled messages, its limit is 9; retry when they have settled";
+  const details = [backlogDetail, `not stored for its key: ${backlogDetail}`, "the ledger remembers 9 producers already"];
+  const refusals = details.map((detail) => new HopgateError("backlog_full", detail));
+  const results = await new KeyFates().runWrite("a", undefined, ["key 1", "key 2", "key 3"], () => Promise.resolve(refusals));
+  assert.deepEqual(
+    results.map(({ constructor }) => constructor),
+    [HopgateError, EarlierWriteUnknownError, EarlierWriteUnknownError],
+  );
+});

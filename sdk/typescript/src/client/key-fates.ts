@@ -19,7 +19,8 @@ export class EarlierWriteUnknownError extends HopgateError {
 /** Reports whether `refusal`, the result of a message with its own key, is certain to be the stored result of that key. */
 function isStoredRefusal(refusal: HopgateError): boolean {
   const { code, detail } = refusal;
-  if (code === "rate_limited" || code === "backlog_full") return detail.startsWith("stored for its key: ");
+  // Rules version 4 stores a send's own backlog_full without the prefix. Unlike one for the share of keys, it advises a retry.
+  if (code === "rate_limited" || (code === "backlog_full" && !detail.includes(" retry "))) return detail.startsWith("stored for its key: ");
   return !isUnstoredRefusal(refusal) && !detail.startsWith("not run: ") && !UNSTORED_CODES.includes(code);
 }
 
