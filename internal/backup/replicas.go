@@ -93,5 +93,6 @@ func (r *restoreRun) readHeights(ctx context.Context) {
 				target.Height = max(target.Height, status.RestoredHeight)
 			}
 		}
+		target.MayLackBackupBlocks = len(target.Remote) > 0 && target.Height > target.Backup.Height && incarnation > target.Backup.Incarnation+1
 	}
 }

@@ -54,6 +54,9 @@ type Target struct {
 	Remote []string `json:"remote"`
 	// Height is the last block that the ledger has kept. It is 0 until the ledger serves, or if no replica reports it.
 	Height uint64 `json:"height,omitempty"`
+	// MayLackBackupBlocks is set if Height may be that of another host's disk from after an earlier restore, whose blocks
+	// were not compared with the backup's.
+	MayLackBackupBlocks bool `json:"may_lack_backup_blocks,omitempty"`
 	// DroppedBlocks is the result of deploy.DescribeDroppedBlocks, once the ledger serves.
 	DroppedBlocks []string `json:"dropped_blocks,omitempty"`
 

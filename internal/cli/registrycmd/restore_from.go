@@ -68,6 +68,10 @@ func describeRestore(result *backup.Result, isOperator bool) string {
 			lines = append(lines, "Disks that already have the backup's blocks or later ones: "+strings.Join(target.Kept, ", ")+".")
 		}
 		lines = append(append(lines, describeLoss(target)), target.DroppedBlocks...)
+		if target.MayLackBackupBlocks {
+			lines = append(lines, fmt.Sprintf("Blocks of the backup may be lost too: %s has had another restore since that backup, and it is NOT "+
+				"verified that the newer disk continues it. To return to the backup, restore it again with --discard-disks.", file.Ledger))
+		}
 		if result.IsFinished && target.Height == 0 {
 			lines = append(lines, "That block is NOT verified, because no replica reports the block from which it has continued.")
 		}
