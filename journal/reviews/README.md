@@ -62,3 +62,4 @@ Second readings of designs, code, promises and changed tests.
 - [The check of clients' requests after the fixes of hangs and limits](promise-check-hangs-and-limits.md)
 - [The false reports of 54749450](false-reports.md)
 - [False statements of the manual, and the list of open bugs](false-statements-of-the-manual.md)
+- [The tests that were weaker at 54749450](weakened-tests.md)

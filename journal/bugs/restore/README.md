@@ -94,3 +94,4 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [A forced recovery on volume snapshots did not wait for the surviving disk](forced-snapshots-skip-survivor.md) | `TestForcedVolumeSnapshotsWaitForASurvivor` |
 | [Open: a restored source resends its kept messages late](kept-messages-are-resent-late.md) | `TestKnownIssueRestoredSourceLetsKeptMessagesExpire` |
 | [A second restore from a newer backup revived a lost message](newer-backup-revives-lost-message.md) | `TestNewerBackupRevivesNoMessageThatWasSentAgain` |
+| [A disk of another history replaced the backup, and the report hid that](disk-of-another-history-replaces-the-backup.md) | `TestKnownIssueDiskOfAnotherHistoryReplacesTheBackup` |
