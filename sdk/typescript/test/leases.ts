@@ -35,8 +35,10 @@ await test("a commit does not wait behind sends for a rate-limited link", async 
     client.close();
     await Promise.allSettled(sends);
   });
-  while (savedCount === 0) await sleep(10);
-  await Promise.race([client.createInboxGroup("a", "control"), sleep(60_000, undefined, { ref: false }).then(() => assert.fail("the call waits"))]);
+  await Promise.race(sends);
+  const timeout = sleep(60_000, undefined, { ref: false }).then(() => assert.fail("the call waits"));
+  // A failed send fails the test.
+  await Promise.race([client.createInboxGroup("a", "control"), Promise.all(sends), timeout]);
   assert.ok(savedCount < 1500 - 768, `${savedCount} sends were saved before the call`);
 });
 

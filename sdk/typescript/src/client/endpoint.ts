@@ -9,6 +9,8 @@ import type { CertificateFile } from "./certificate.js";
 const MAX_RESPONSE_SIZE = 256 * 2 ** 20;
 const ENVELOPE_HEADER_SIZE = 5;
 const MAX_TIMEOUT_EXTENSIONS = 8;
+/** A timeout is this many consecutive timers. A blocked event loop neither writes a request nor reads its response, and uses up only one. */
+const WATCHDOG_STEP_COUNT = 8;
 /** Node.js counts queued request bodies, and refuses responses above its default of 10 MB. */
 const MAX_SESSION_MEGABYTES = 1024;
 const END_STREAM_FLAG = 2;
@@ -73,7 +75,7 @@ function encodeEnvelope(message: Buffer): Buffer {
 /** The API of one replica. */
 export class Endpoint {
   #connection: { session: ClientHttp2Session; ready: Promise<unknown> } | undefined;
-  /** Counts the chunks of all successful responses. */
+  /** Counts the chunks of all responses. A refusal also shows that the replica answers. */
   #receivedChunkCount = 0;
   /** The leader that the replica named in its last answer to a read, or "". */
   leaderName = "";
@@ -115,16 +117,17 @@ export class Endpoint {
    */
   async *#exchange(method: string, contentType: string, body: Buffer, timeoutMs: number): AsyncGenerator<Buffer, void> {
     const { session, ready } = this.#connect();
-    const startWatchdog = (extensionCount = 0): NodeJS.Timeout => {
-      const chunkCount = this.#receivedChunkCount;
-      return setTimeout(() => {
-        if (this.#receivedChunkCount > chunkCount && extensionCount < MAX_TIMEOUT_EXTENSIONS) {
+    const stepMs = Math.ceil(timeoutMs / WATCHDOG_STEP_COUNT);
+    const startWatchdog = (extensionCount = 0, step = 1, chunkCount = this.#receivedChunkCount): NodeJS.Timeout =>
+      setTimeout(() => {
+        if (step < WATCHDOG_STEP_COUNT) {
+          watchdog = startWatchdog(extensionCount, step + 1, chunkCount);
+        } else if (this.#receivedChunkCount > chunkCount && extensionCount < MAX_TIMEOUT_EXTENSIONS) {
           watchdog = startWatchdog(extensionCount + 1);
         } else {
           session.destroy(new Error(`no answer within ${timeoutMs} ms`));
         }
-      }, timeoutMs);
-    };
+      }, stepMs);
     let watchdog = startWatchdog();
     let isSent = false;
     try {
@@ -148,12 +151,9 @@ export class Endpoint {
       stream.end(body);
       for await (const chunk of stream as AsyncIterable<Buffer>) {
         clearTimeout(watchdog);
-        if (status === 200) {
-          this.#receivedChunkCount++;
-          yield chunk;
-        } else {
-          errorChunks.push(chunk);
-        }
+        this.#receivedChunkCount++;
+        if (status === 200) yield chunk;
+        else errorChunks.push(chunk);
         watchdog = startWatchdog();
       }
       if (status === undefined) throw new Error("the connection ended before the response");
