@@ -5,7 +5,7 @@ import { test, type TestContext } from "node:test";
 import { ReplicaSet, UnknownFateError } from "../src/client/failover.js";
 import { LedgerClocks } from "../src/client/ledger-time.js";
 import { Client, HopgateError } from "../src/index.js";
-import { copyData, directory, restoreLedger, runCommand } from "./commands.js";
+import { copyData, directory, NO_FAILOVER_OPTIONS, restoreLedger, runCommand } from "./commands.js";
 
 const CLOCK_LEAD_MS = 3 * 3_600_000;
 
@@ -13,7 +13,7 @@ test("a client whose clock is ahead writes, and saves no lost key again", { time
   const getCorrectTime = Date.now.bind(Date);
   let leadMs = CLOCK_LEAD_MS;
   context.mock.method(Date, "now", () => getCorrectTime() + leadMs);
-  const client = await Client.open(directory, { requestTimeoutMs: 60_000 });
+  const client = await Client.open(directory, NO_FAILOVER_OPTIONS);
   context.after(() => {
     client.close();
   });
@@ -60,7 +60,7 @@ function delayNextSubmission(context: TestContext, callback: () => unknown): voi
 }
 
 test("a new producer's write is signed again if its machine was suspended during a restore", { timeout: 180_000 }, async (context) => {
-  const client = await Client.open(directory, { requestTimeoutMs: 60_000 });
+  const client = await Client.open(directory, NO_FAILOVER_OPTIONS);
   context.after(() => {
     client.close();
   });
@@ -75,7 +75,7 @@ test("a new producer's write is signed again if its machine was suspended during
 });
 
 test("the refusal of a key renews an incarnation from before a restore", { timeout: 180_000 }, async (context) => {
-  const client = await Client.open(directory, { requestTimeoutMs: 60_000 });
+  const client = await Client.open(directory, NO_FAILOVER_OPTIONS);
   context.after(() => {
     client.close();
   });
@@ -114,7 +114,7 @@ test("a write with a key is not signed again after its expiry", { timeout: 180_0
 });
 
 test("a reconciliation saves no unknown fate before the lost messages", { timeout: 180_000 }, async (context) => {
-  const client = await Client.open(directory, { requestTimeoutMs: 60_000 });
+  const client = await Client.open(directory, NO_FAILOVER_OPTIONS);
   context.after(() => {
     client.close();
   });

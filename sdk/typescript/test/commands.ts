@@ -7,6 +7,9 @@ import { promisify } from "node:util";
 export const [directory = "", executable = ""] = process.argv.slice(2);
 export const runCommand = (line: string) => promisify(execFile)(executable, ["--dir", directory, ...line.split(" ")]);
 
+/** For a client whose write a restored ledger must refuse. After a try that has timed out, that refusal is an unknown fate instead. */
+export const NO_FAILOVER_OPTIONS = { requestTimeoutMs: 60_000, failoverTimeoutMs: 60_000 };
+
 /** Stops `ledger`, and replaces its replicas' directories under `target` by those under `source`. */
 export async function copyData(ledger: string, source: string, target: string): Promise<void> {
   await runCommand(`down ${ledger}`);

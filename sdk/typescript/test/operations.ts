@@ -7,15 +7,15 @@ import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Endpoint, ReplicaError } from "../src/client/endpoint.js";
-import { Client } from "../src/index.js";
-import { copyData, directory, restoreLedger, runCommand } from "./commands.js";
+import { Client, type ClientOptions } from "../src/index.js";
+import { copyData, directory, NO_FAILOVER_OPTIONS, restoreLedger, runCommand } from "./commands.js";
 
 const OPTIONS = { timeout: 180_000 };
 const MESSAGE = { destination: "b", payload: "" };
 const certificatePath = join(directory, "clients", "admin", "tls.pem");
 
-async function openClient(context: TestContext, requestTimeoutMs?: number): Promise<Client> {
-  const client = await Client.open(directory, { requestTimeoutMs });
+async function openClient(context: TestContext, options?: ClientOptions): Promise<Client> {
+  const client = await Client.open(directory, options);
   context.after(() => {
     client.close();
   });
@@ -49,7 +49,7 @@ test("a client that can poll only one replica believes no answer", OPTIONS, asyn
     const isLost = parameters[0] === "ListRevisions" && this.name !== "b-r1";
     return isLost ? Promise.reject(new ReplicaError("unavailable", "the replica is unreachable", false)) : call.apply(this, parameters);
   });
-  const client = await openClient(context, 2000);
+  const client = await openClient(context, { requestTimeoutMs: 2000 });
   const readEntry = (timeoutMs: number) => client.followInbox("b", { signal: AbortSignal.timeout(timeoutMs) }).next();
   await assert.rejects(client.getStatus(id), { code: "unavailable", message: /revoked/ });
   await assert.rejects(client.getStatus("a/b/inbox/999"), { code: "unavailable" });
@@ -59,7 +59,7 @@ test("a client that can poll only one replica believes no answer", OPTIONS, asyn
 });
 
 test("new sends after a restore are saved once each, although their producers precede it", OPTIONS, async (context) => {
-  const client = await openClient(context);
+  const client = await openClient(context, { failoverTimeoutMs: NO_FAILOVER_OPTIONS.failoverTimeoutMs });
   const sequences = [1, 2, 3, 4, 5];
   const sendConcurrently = () => Promise.all(sequences.map(() => client.send("a", MESSAGE)));
   await sendConcurrently();

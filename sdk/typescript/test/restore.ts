@@ -3,10 +3,10 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Client } from "../src/index.js";
-import { copyData, directory, restoreLedger, runCommand } from "./commands.js";
+import { copyData, directory, NO_FAILOVER_OPTIONS, restoreLedger, runCommand } from "./commands.js";
 
 test("a message that one end has lost has an unknown outcome", { timeout: 180_000 }, async (context) => {
-  const sender = await Client.open(directory, { requestTimeoutMs: 60_000 });
+  const sender = await Client.open(directory, NO_FAILOVER_OPTIONS);
   const reader = await Client.open(directory, { requestTimeoutMs: 8000 });
   context.after(() => {
     sender.close();

@@ -4,12 +4,12 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { UnknownFateError } from "../src/client/failover.js";
 import { Client } from "../src/index.js";
-import { copyData, directory, restoreLedger, runCommand } from "./commands.js";
+import { copyData, directory, NO_FAILOVER_OPTIONS, restoreLedger, runCommand } from "./commands.js";
 
 const message = { destination: "b", payload: "x" };
 
 test("a client whose clock is behind saves each key once, across the activation and a restore", { timeout: 180_000 }, async (context) => {
-  const client = await Client.open(directory, { requestTimeoutMs: 60_000 });
+  const client = await Client.open(directory, NO_FAILOVER_OPTIONS);
   context.after(() => {
     client.close();
   });
