@@ -93,6 +93,8 @@ func TestRegistryKeyRotationAndRevocation(t *testing.T) {
 	firstProof := n.SaveProof(first)
 
 	n.RunStep(func(n *audited.Network) {
+		// The window holds back the same batches. If the rotations outlast it, the halt keeps the delivery behind them.
+		resumeLink := n.HaltLink("beta", "rollup", true)
 		loads := []*audited.Load{n.StartLoad("alpha", "rollup"), n.StartLoad("rollup", "alpha"), n.StartLoad("alpha", "beta")}
 		waiting := n.WaitForNextID(loads[0])
 		n.WaitForBlocker(waiting, client.BlockedByChallengeWindow)
@@ -100,6 +102,7 @@ func TestRegistryKeyRotationAndRevocation(t *testing.T) {
 			n.MustRun(append([]string{"profile", "rotate"}, keySets...)...)
 		}
 		rotatedAt := time.Now()
+		resumeLink()
 		n.FinishLoads(loads...)
 		if message := n.GetMessage(waiting); message.DecidedAt.Before(rotatedAt) || message.Attempt.Number != 1 {
 			t.Errorf("attempt %d was decided %s after the rotations, expected attempt 1 and a positive time", message.Attempt.Number, message.DecidedAt.Sub(rotatedAt))
