@@ -3,8 +3,10 @@ package explorer
 import (
 	"fmt"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/fallowmere/hopgate/internal/health"
 	"github.com/fallowmere/hopgate/internal/longtest"
@@ -36,5 +38,29 @@ func TestOnlyAListOfChannelsReadsAllClosedOnes(t *testing.T) {
 			handler.ServeHTTP(response, httptest.NewRequest("GET", "http://localhost/api/"+path, nil))
 			return strings.Contains(response.Body.String(), fmt.Sprint(`"channel":`, expectedCount))
 		})
+	}
+}
+
+func TestListOfChannelsWarnsOfOmissionsUnderAnyFilter(t *testing.T) {
+	omission := health.Finding{Kind: health.KindChannel, Name: "alpha", Condition: health.OK, Problem: health.Problem{
+		Cause: health.CauseListIncomplete, Reason: "alpha has more", Remedy: "list them all",
+	}}
+	problems, future := []health.Finding{omission}, time.Now().Add(time.Hour)
+	s := &server{lifetime: t.Context(), snapshot: &snapshot{problems: problems, createdAt: future}}
+	s.allProblems.value, s.allProblems.startedAt, s.allProblems.updatedAt = problems, future, future
+	response, err := s.listProblems(httptest.NewRequest("GET", "http://localhost/api/problems?kind=channel&q=absent", nil))
+	list, _ := response.(listView[health.Finding])
+	if err != nil || list.Total != 0 || !slices.Equal(list.Warnings, []string{"alpha has more; list them all"}) {
+		t.Errorf("got %+v and error %v, expected no row and a warning of the omission", list, err)
+	}
+}
+
+func TestLedgersShareTheLimitOfClosedChannels(t *testing.T) {
+	omission := health.Finding{Condition: health.OK, Problem: health.Problem{Cause: health.CauseListIncomplete}}
+	for ledgerCount, expected := range map[int]int{0: 100_000, 1: 100_000, 4: 25_000, 50: health.RoutineClosedChannels} {
+		findings := append(slices.Repeat([]health.Finding{omission}, ledgerCount), health.Finding{Condition: health.OK})
+		if limit := getClosedChannelLimit(findings); limit != expected {
+			t.Errorf("the limit for %d ledgers is %d, expected %d", ledgerCount, limit, expected)
+		}
 	}
 }

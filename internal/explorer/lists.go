@@ -130,6 +130,10 @@ func (s *server) listProblems(r *http.Request) (any, error) {
 	}
 	var rows []health.Finding
 	for _, finding := range problems {
+		// The filters do not apply, because an omitted channel may match them.
+		if kind == health.KindChannel && finding.Kind == kind && finding.Cause == health.CauseListIncomplete {
+			list.addWarning(finding.Reason + "; " + finding.Remedy)
+		}
 		if request.matchLedger(finding.Ledgers...) &&
 			request.matchText(finding.Name, finding.Reason, string(finding.Cause)) {
 			list.Counts[string(finding.Kind)]++

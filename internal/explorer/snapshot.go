@@ -3,7 +3,6 @@ package explorer
 import (
 	"context"
 	"encoding/json"
-	"math"
 	"slices"
 	"time"
 
@@ -15,8 +14,10 @@ const (
 	snapshotLifetime = 500 * time.Millisecond
 	// probeInterval is how often snapshots cause a request to every process.
 	probeInterval = 4 * time.Second
-	// allChannelsInterval is how often a viewer of the channels causes a read of all closed ones, if there are very many.
+	// allChannelsInterval is how often a viewer of the channels causes a read of further closed ones, if there are very many.
 	allChannelsInterval = time.Minute
+	// maxListedClosedChannels bounds the memory of that read.
+	maxListedClosedChannels = 100_000
 )
 
 // snapshot is the state of the whole network. It is never modified.
@@ -60,9 +61,21 @@ func (s *server) fetchFindings(context.Context, []health.Finding) ([]health.Find
 	return health.Diagnose(s.observer.ObserveNetwork(s.lifetime, health.DefaultWindow, health.RoutineClosedChannels)), nil
 }
 
-// fetchAllProblems includes every closed channel, which can take half a minute.
+// fetchAllProblems includes more closed channels than fetchFindings.
 func (s *server) fetchAllProblems(context.Context, []health.Finding) ([]health.Finding, error) {
-	return selectProblems(health.Diagnose(s.observer.ObserveNetwork(s.lifetime, health.DefaultWindow, math.MaxInt))), nil
+	maxClosedCount := getClosedChannelLimit(s.findings.getResult().Value)
+	return selectProblems(health.Diagnose(s.observer.ObserveNetwork(s.lifetime, health.DefaultWindow, maxClosedCount))), nil
+}
+
+// getClosedChannelLimit divides maxListedClosedChannels among the ledgers of which findings omit closed channels.
+func getClosedChannelLimit(findings []health.Finding) int {
+	ledgerCount := 0
+	for _, finding := range findings {
+		if finding.OmitsClosedChannels() {
+			ledgerCount++
+		}
+	}
+	return max(maxListedClosedChannels/max(ledgerCount, 1), health.RoutineClosedChannels)
 }
 
 // completeChannels returns problems, or a result of fetchAllProblems if they omit closed channels and there is one.

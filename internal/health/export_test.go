@@ -8,3 +8,6 @@ var NewProcessObserver = (*Observer).newProcessObserver
 
 // ConfirmNetworkFaults exports confirmNetworkFaults to the tests.
 var ConfirmNetworkFaults = confirmNetworkFaults
+
+// ReadChannels exports readChannels to the tests.
+var ReadChannels = readChannels

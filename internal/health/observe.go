@@ -24,7 +24,7 @@ const (
 	DefaultWindow = 5 * time.Minute
 	// probeTimeout is how long a ledger or a process may take to answer. It exceeds probe.PingTimeout.
 	probeTimeout = 5 * time.Second
-	// channelListTimeout is how long all pages of a ledger's channels may take.
+	// channelListTimeout is how long a ledger's stalled channels may take, and each RoutineClosedChannels of its closed ones.
 	channelListTimeout = 30 * time.Second
 	// RoutineClosedChannels is the number of a ledger's closed channels that delays no report of a fault.
 	RoutineClosedChannels = 10_000
@@ -124,9 +124,7 @@ func (o *Observer) ObserveNetwork(ctx context.Context, window time.Duration, max
 		func(ledger registry.Ledger) (string, LedgerObservation) {
 			observed := o.observeLedger(ctx, ledger.Name, observed.Registry.Revision())
 			observed.ForkedRegistry, observed.RevisionsErr = o.fetchForkedRegistry(ctx, ledger.Name, observed.Overview.GetRevision())
-			ctx, cancel := context.WithTimeout(ctx, channelListTimeout)
-			defer cancel()
-			observed.ChannelsErr = o.Client.AppendChannels(ctx, observed.Overview, maxClosedCount)
+			observed.ChannelsErr = readChannels(ctx, observed.Overview, maxClosedCount, o.Client.AppendChannels)
 			return ledger.Name, observed
 		})
 	group.Wait()
@@ -141,6 +139,20 @@ func (o *Observer) ObserveNetwork(ctx context.Context, window time.Duration, max
 		return probe.Fetch(ctx, process.Address, o.NewTLSConfig(process.Name)).Replica.OldestDiskJobAge
 	})
 	return observed
+}
+
+// readChannels extends overview up to maxClosedCount closed channels, with one channelListTimeout per call of appendChannels.
+func readChannels(
+	ctx context.Context, overview *client.Overview, maxClosedCount int, appendChannels func(context.Context, *client.Overview, int) error,
+) error {
+	for limit := RoutineClosedChannels; ; limit += RoutineClosedChannels {
+		ctx, cancel := context.WithTimeout(ctx, channelListTimeout)
+		err := appendChannels(ctx, overview, min(limit, maxClosedCount))
+		cancel()
+		if err != nil || len(overview.GetNextChannelToken()) == 0 || limit >= maxClosedCount {
+			return err
+		}
+	}
 }
 
 // resampleDisks raises OldestDiskJobAge to the result of fetchJobAge for the replicas of each link that is late without
