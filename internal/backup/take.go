@@ -83,6 +83,9 @@ func (r *Request) Plan(ctx context.Context) (sources []string, err error) {
 	if err := checkOutput(r.targetPath, r.Registry.Network(), id); err != nil {
 		return nil, err
 	}
+	if r.Registry.GetPhase(id) == registry.PhaseRetired {
+		r.Logf("Ledger %s is retired, so no backup of it can be restored.", r.Ledger)
+	}
 	for deadline := time.Now().Add(sourceTimeout); time.Now().Before(deadline); {
 		if sources = r.listSources(ctx, id); len(sources) > 0 {
 			return sources, nil

@@ -112,3 +112,16 @@ func TestBackupRepairsACorruptSource(t *testing.T) {
 	waitUntilAllServe(t, network)
 	network.MustRun(arguments...)
 }
+
+func TestBackupOfARetiredLedgerSaysThatItCannotBeRestored(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Options{Topology: pairTopology})
+	network.MustRun("ledger", "retire", "b")
+	for ledger, isRetired := range map[string]bool{"a": false, "b": true} {
+		result := network.Run("backup", "--ledger", ledger, "--output", filepath.Join(t.TempDir(), "backup"))
+		testnet.RequireSubstrings(t, result.Stdout, "Saved")
+		if strings.Contains(result.Stderr, "no backup of it can be restored") != isRetired {
+			t.Errorf("the backup of %s printed %q, expected a warning only for a retired ledger", ledger, result.Stderr)
+		}
+	}
+}
