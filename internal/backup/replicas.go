@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/fallowmere/hopgate/internal/deploy"
+	"github.com/fallowmere/hopgate/internal/ledger/raftlog"
 	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/internal/timeutil"
 	"github.com/fallowmere/hopgate/ir"
@@ -16,8 +17,8 @@ func (r *restoreRun) listStatuses(ctx context.Context, target *Target) []netdir.
 	return deploy.ListReplicaStatuses(ctx, r.credentials, r.current, target.Backup.LedgerID)
 }
 
-// checkHostFiles fails if a host has installed another file than the target's. It waits until the ledger has elected
-// a leader or all its replicas answer, and until one has the backup's blocks.
+// checkHostFiles fails if a host has installed another file than the target's, or a replica has another history. It
+// waits until the ledger has elected a leader or all its replicas answer, and until one has the backup's blocks.
 func (r *restoreRun) checkHostFiles(ctx context.Context, target *Target) error {
 	if len(target.Remote) == 0 {
 		return nil
@@ -27,11 +28,14 @@ func (r *restoreRun) checkHostFiles(ctx context.Context, target *Target) error {
 	remedy := "run `hopgate down " + file.Ledger + "` on each of its hosts, then this command with a copy of that file on each, " +
 		"and then repeat it here"
 	for ; ctx.Err() == nil; timeutil.Sleep(ctx, servicePollInterval) {
-		var mismatched []string
+		var mismatched, divergent []string
 		openCount, pastBackupCount, hasLeader, hasBackup := 0, 0, false, false
 		for _, status := range r.listStatuses(ctx, target) {
 			if r.hasOtherFile(target, &status) {
 				mismatched = append(mismatched, status.Name)
+			}
+			if file.state.IsDivergentFrom(raftlog.DecodeTermSpans(status.EncodedTermSpans)) {
+				divergent = append(divergent, status.Name)
 			}
 			if status.GetProcessIdentity() != "" {
 				openCount++
@@ -49,7 +53,7 @@ func (r *restoreRun) checkHostFiles(ctx context.Context, target *Target) error {
 		}
 		memberCount := len(target.local) + len(target.Remote)
 		if hasBackup && (hasLeader || openCount == memberCount) {
-			return nil
+			return checkSameHistory(file, divergent)
 		}
 		if hasLeader && pastBackupCount == memberCount {
 			return ir.Errorf(ir.CodeInvalidArgument, "no replica of %[1]s reports block %[2]d of %[3]s, so the restore is not "+
@@ -59,6 +63,19 @@ func (r *restoreRun) checkHostFiles(ctx context.Context, target *Target) error {
 	}
 	return ir.Errorf(ir.CodeUnavailable, "%s has not started with block %d of %s, and the highest block of its replicas is %d; %s",
 		file.Ledger, file.Height, file.Path, maxHeight, remedy)
+}
+
+// checkSameHistory fails unless divergent, the replicas with later blocks that do not continue file, is empty. Such a
+// replica wins the election, and replaces the disks that were installed from file.
+func checkSameHistory(file *File, divergent []string) error {
+	if len(divergent) == 0 {
+		return nil
+	}
+	slices.Sort(divergent)
+	return ir.Errorf(ir.CodeInvalidArgument, "the disks of %[1]s have later blocks that do not continue %[2]s, so the restore is "+
+		"not finished. To keep that backup, run `hopgate down %[3]s` on each of its hosts, then this command with --discard-disks on "+
+		"each, and then repeat it here. To keep those disks instead, run `hopgate ledger finish-restore %[3]s`",
+		strings.Join(divergent, ", "), file.Path, file.Ledger)
 }
 
 // mayFinishWith reports whether the replica with status has the backup's last block, or serves already. status.Height

@@ -64,5 +64,14 @@ func (r *Replica) GetVerifiedHeight() uint64 {
 	return height
 }
 
+// EncodeTermSpans returns the encoded raftlog.TermSpans of the applied blocks, or nil if the replica has applied every
+// restore that it knows of and awaits no other.
+func (r *Replica) EncodeTermSpans() []byte {
+	if applied, known := r.getIncarnations(); applied >= known && !r.GetStatus().AwaitsRestore {
+		return nil
+	}
+	return r.termSpans.Encode()
+}
+
 // CanServeInTerm is false for the terms in which a group with too few original disks waits for a restore.
 func CanServeInTerm(term uint64) bool { return !raftlog.IsUnverifiedTerm(term) }

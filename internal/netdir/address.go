@@ -48,6 +48,8 @@ type ReplicaStatus struct {
 	RestoredHeight uint64 `json:"restored_height,omitempty"`
 	// VerifiedHeight is the last block that the next restore would keep, or 0 if it is unknown.
 	VerifiedHeight uint64 `json:"verified_height,omitempty"`
+	// EncodedTermSpans identifies the applied blocks. It is empty while the replica knows of no pending restore.
+	EncodedTermSpans []byte `json:"term_spans,omitempty"`
 	// DroppedBlocks has the blocks that a restore has dropped from this replica's log, and that the ledger lacks.
 	DroppedBlocks []DroppedBlocks `json:"dropped_blocks,omitempty"`
 	// AbandonedPaths has the data that this replica has set aside, and that may have blocks which the ledger lacks.

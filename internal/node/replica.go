@@ -176,13 +176,14 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) api.Server 
 		var status ledger.Status
 		var witness string
 		var restoredHeight, verifiedHeight uint64
+		var encodedTermSpans []byte
 		var awaitsClockSync, hasOriginalDisk bool
 		var droppedBlocks []netdir.DroppedBlocks
 		droppedFiles := n.listDroppedBlocksFiles()
 		if err := n.runEvent(request.Context(), func() {
 			droppedBlocks = selectLostBlocks(replica, droppedFiles)
 			status, hasOriginalDisk, restoredHeight = replica.GetStatus(), replica.HasOriginalDisk(), replica.GetRestoredHeight()
-			verifiedHeight = replica.GetVerifiedHeight()
+			verifiedHeight, encodedTermSpans = replica.GetVerifiedHeight(), replica.EncodeTermSpans()
 			if blockers := replica.ListBlockers(); len(blockers) > 0 && !blockers[0].AwaitsRestore() {
 				witness = n.newest.Load().GetLedgerName(blockers[0].Ledger)
 				awaitsClockSync = blockers[0].AwaitsClockSync()
@@ -199,8 +200,8 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) api.Server 
 			IsDiverged: status.Digests.DisputedHeight > 0, Incarnation: status.Incarnation, IsElected: status.LeaderName == n.Name,
 			FirstStartToken: status.FirstStartToken, AwaitsPermit: status.AwaitsPermit, ProcessToken: processToken,
 			HasOriginalDisk: hasOriginalDisk, IsDrained: n.isDrained.Load(), RestoredHeight: restoredHeight, RestoreProgress: restoreProgress,
-			VerifiedHeight: verifiedHeight,
-			DroppedBlocks:  droppedBlocks, AbandonedPaths: datadir.ListAbandoned(n.Directory.GetDataDirectory(n.Name)),
+			VerifiedHeight: verifiedHeight, EncodedTermSpans: encodedTermSpans,
+			DroppedBlocks: droppedBlocks, AbandonedPaths: datadir.ListAbandoned(n.Directory.GetDataDirectory(n.Name)),
 		})
 	})
 	return api.NewServer(api.Config{

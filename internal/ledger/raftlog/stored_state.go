@@ -35,6 +35,16 @@ func (s *StoredState) includesLastBlock(other *StoredState) bool {
 	return s.Time >= other.Time && GetHistory(s.Term) == GetHistory(other.Term) && !IsUnverifiedTerm(s.Term)
 }
 
+// IsDivergentFrom reports whether spans prove that a state has a block of a later term than the last block of s, and
+// lacks that block. It is false if either has no record of it.
+func (s *StoredState) IsDivergentFrom(spans TermSpans) bool {
+	if len(s.Spans) == 0 || len(spans) == 0 {
+		return false
+	}
+	last := s.Spans[len(s.Spans)-1]
+	return last.LastHeight == s.Height && spans[0].firstTime <= s.Time && spans[len(spans)-1].term > last.term && !spans.IncludesSpan(last)
+}
+
 // getServiceTime returns a lower bound of the time of the last block that a leader may have served.
 func (s *StoredState) getServiceTime() ir.Time {
 	if len(s.Spans) == 0 || !IsUnverifiedTerm(s.Spans[len(s.Spans)-1].term) {

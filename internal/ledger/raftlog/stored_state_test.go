@@ -79,3 +79,25 @@ func TestDiskIsComparedWithABackupByItsBlocks(t *testing.T) {
 		t.Errorf("the result for another leader of the backup's term is %+v, expected no HasBackup", result)
 	}
 }
+
+func TestOnlyALaterTermWithoutTheLastBlockIsDivergent(t *testing.T) {
+	const restored = ir.IncarnationSpan + 1
+	backup := buildStoredState([]testBlock{{2, 10}, {2, 20}})
+	for name, test := range map[string]struct {
+		blocks      []testBlock
+		isDivergent bool
+	}{
+		"not reported":               {},
+		"older":                      {blocks: []testBlock{{2, 10}}},
+		"equal":                      {blocks: []testBlock{{2, 10}, {2, 20}}},
+		"restored from the backup":   {blocks: []testBlock{{2, 10}, {2, 20}, {restored, 30}}},
+		"restored from a newer disk": {blocks: []testBlock{{2, 10}, {2, 20}, {2, 25}, {restored, 30}}},
+		"no span of that block":      {blocks: []testBlock{{restored, 30}}},
+		"restored from an older one": {blocks: []testBlock{{2, 10}, {restored, 30}, {restored, 40}}, isDivergent: true},
+		"older, and started":         {blocks: []testBlock{{2, 10}, {UnverifiedTermOffset + 1, 30}}, isDivergent: true},
+	} {
+		if isDivergent := backup.IsDivergentFrom(buildStoredState(test.blocks).Spans); isDivergent != test.isDivergent {
+			t.Errorf("%s: IsDivergentFrom is %t, expected %t", name, isDivergent, test.isDivergent)
+		}
+	}
+}

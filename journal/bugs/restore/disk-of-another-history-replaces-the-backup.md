@@ -7,9 +7,16 @@ That disk won the election. The command said that only blocks after that disk's 
 
 **Cause.** The last step needs only one replica that has installed the file, and the report compares only heights.
 
-**Fix, of the report only.** If the ledger runs on other hosts, has continued from a block beyond the backup's, and has had another restore since that backup, the command says that the backup's blocks may be lost too.
-It also says so if that disk does continue the backup. The backup file is intact, and a restore with `--discard-disks` returns to it.
+| Option | Verdict |
+|---|---|
+| Only a warning in the report | It came first, and stays. The restore still ended without the backup's blocks |
+| Require that every replica has installed the file | Not built. That record is the host's, so it remains after the other disk has replaced the data. It would also refuse a disk that continues the backup |
+| **Compare each replica's term spans with the backup's** | Chosen |
 
-**Open, without an attempt.** The command should refuse before it spends the permit. That needs a replica's status to say whether its log has the term and height of the backup's last block.
+**Fix.** While a restore is pending, a replica's status has its term spans. The last step refuses before it spends the permit if a replica has a block of a later term, and lacks the backup's last block.
+The error gives both remedies: `--discard-disks` on each host keeps the backup, and `ledger finish-restore` keeps the disks. On four hosts both worked, and a started disk that continues the backup was accepted.
 
-**Test.** `TestKnownIssueDiskOfAnotherHistoryReplacesTheBackup` shows the loss, and requires the warning.
+**Tests.** `TestRestoreIsNotFinishedOnADiskOfAnotherHistory`, which includes the first remedy, and `TestOnlyALaterTermWithoutTheLastBlockIsDivergent`.
+
+**Cost.** A few bytes of status per term, for at most 1,024 terms, during a restore. The comparison misses a replica of 54749450, one that starts between the check and the permit,
+and blocks that are only in a log yet. So the warning remains, also for a disk that does continue the backup.

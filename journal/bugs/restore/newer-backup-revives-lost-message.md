@@ -10,8 +10,8 @@ It closes the lost sequences only on an attempt that shows all kept messages as 
 
 | Option | Verdict |
 |---|---|
-| Refuse a backup with blocks that an earlier restore has dropped | Not built. The newer backup's confirmed data would be lost for good, and copied disks have no such check |
-| The source resends nothing from before its previous incarnation | Not built. An interrupted restore skips an incarnation too, and its unsettled messages would all need `resolve` |
+| Refuse a backup with blocks that an earlier restore has dropped | Built later, see below. The newer backup's confirmed data would be lost for good, and copied disks have no such check |
+| The source resends nothing from before its previous incarnation | Built later at the destination, see below. An interrupted restore skips an incarnation too, and its unsettled messages would all need `resolve` |
 | The second revision lists what the first restore has kept | Not built. It is exact, but needs a new field, and a record of that height that survives the second loss |
 | **The destination closes the earlier sequences** | Chosen |
 
@@ -23,4 +23,14 @@ gives every undecided message of the earlier incarnations an unknown outcome. A 
 **Cost.** A message that both restores have kept needs `resolve` if it was still undecided at the second one, and a later message had overtaken it. The tester's script has one, because its restores are 14 s apart.
 
 **Open.** If the stream has carried nothing in between, the destination has no evidence, and the message executes once, although it was `unknown_message`: `TestKnownIssueNewerBackupRevivesAMessageThatWasNotSentAgain`.
-Only the second and third options reach that case.
+That breaks the promise that no lost message executes after its destination has the revision, or after a new one. Its ID still executes once, and it was a saved message.
+A payment runs twice only if it was repeated outside that stream.
+
+**Attempts at the open case** (patches on 47a05451, in `experiments/newer-backup-revival`). Both are rejected.
+
+| Patch | Result | Why it is worse |
+|---|---|---|
+| `refuse-dropped-blocks.patch`: the operator's directory records the height that each restore has kept, and `ledger restore --from` refuses a backup beyond it | The tester's script ends at the refusal, so nothing is revived. `TestRestoreRefusesANewerDiskOfAnotherHistory` and the test of a disk of another history fail, because both return to the newer backup | An operator who has restored the wrong file can never return to the right one, and a ledger whose only remaining backup is the newer one cannot be restored. Copied disks, which the known issue's test uses, and another copy of the directory are not checked |
+| `close-at-second-restore.patch`: the destination closes all sequences from before the source's previous incarnation, without evidence | The known issue does not occur. Of the restore tests in `internal/virtualnet`, `TestKeptMessageExecutesAfterAnIncarnationThatHasSentNothing` fails | Every undecided message that both restores have kept needs `resolve`. One restore that is interrupted or skips an incarnation has that effect too, which is more common than a return to a newer backup |
+
+Only the third option separates the kept messages from the lost ones. It changes the revision's format and the rules, and was not built.

@@ -6,11 +6,9 @@ import (
 	"os"
 	"strings"
 	"testing"
-
-	"github.com/fallowmere/hopgate/internal/knownissue"
 )
 
-func TestKnownIssueDiskOfAnotherHistoryReplacesTheBackup(t *testing.T) {
+func TestRestoreIsNotFinishedOnADiskOfAnotherHistory(t *testing.T) {
 	t.Parallel()
 	d := startDeployment(t)
 	oldBackup := takeBackup(t, d.Network, "b")
@@ -34,11 +32,16 @@ func TestKnownIssueDiskOfAnotherHistoryReplacesTheBackup(t *testing.T) {
 	}
 	beginRestore(newBackup, listReplicas("b")[:3])
 	d.getHost("b-r4").Run("up", "b-r4", "--timeout", "15s") // It is not ready before the restore ends.
-	result := d.Run("ledger", "restore", "b", "--from", newBackup)
-	isLost := result.ExitCode == 0 && !strings.Contains(d.MustRun("inbox", "--ledger", "b", "--json"), `"`+id+`"`)
-	if isLost && !strings.Contains(result.Stdout, "Blocks of the backup may be lost too") {
-		t.Errorf("the restore has lost %s of the backup and printed %s, expected a warning", id, result.Stdout)
+	if result := d.Run("ledger", "restore", "b", "--from", newBackup); result.ExitCode != 1 ||
+		!strings.Contains(result.Stderr, "later blocks that do not continue "+newBackup) {
+		t.Fatalf("the restore exited with %d and printed %s%s, expected a refusal", result.ExitCode, result.Stdout, result.Stderr)
 	}
-	// The disk wins only if its replica takes part in the election.
-	knownissue.ExpectRace(t, isLost, "the restored ledger lacks a message of the backup")
+	d.runOnHosts("down", "b")
+	for _, name := range listReplicas("b") {
+		d.getHost(name).MustRun("ledger", "restore", "b", "--from", newBackup, "--discard-disks")
+	}
+	d.MustRun("ledger", "restore", "b", "--from", newBackup)
+	if inbox := d.MustRun("inbox", "--ledger", "b", "--json"); !strings.Contains(inbox, `"`+id+`"`) {
+		t.Errorf("the inbox is %s, expected %s of the backup", inbox, id)
+	}
 }
