@@ -54,13 +54,3 @@ func TestListOfChannelsWarnsOfOmissionsUnderAnyFilter(t *testing.T) {
 		t.Errorf("got %+v and error %v, expected no row and a warning of the omission", list, err)
 	}
 }
-
-func TestLedgersShareTheLimitOfClosedChannels(t *testing.T) {
-	omission := health.Finding{Condition: health.OK, Problem: health.Problem{Cause: health.CauseListIncomplete}}
-	for ledgerCount, expected := range map[int]int{0: 100_000, 1: 100_000, 4: 25_000, 50: health.RoutineClosedChannels} {
-		findings := append(slices.Repeat([]health.Finding{omission}, ledgerCount), health.Finding{Condition: health.OK})
-		if limit := getClosedChannelLimit(findings); limit != expected {
-			t.Errorf("the limit for %d ledgers is %d, expected %d", ledgerCount, limit, expected)
-		}
-	}
-}

@@ -3,6 +3,7 @@ package explorer
 import (
 	"context"
 	"encoding/json"
+	"math"
 	"slices"
 	"time"
 
@@ -14,10 +15,8 @@ const (
 	snapshotLifetime = 500 * time.Millisecond
 	// probeInterval is how often snapshots cause a request to every process.
 	probeInterval = 4 * time.Second
-	// allChannelsInterval is how often a viewer of the channels causes a read of further closed ones, if there are very many.
+	// allChannelsInterval is how often a viewer of the channels causes a read of all closed ones, if there are very many.
 	allChannelsInterval = time.Minute
-	// maxListedClosedChannels bounds the memory of that read.
-	maxListedClosedChannels = 100_000
 )
 
 // snapshot is the state of the whole network. It is never modified.
@@ -61,21 +60,9 @@ func (s *server) fetchFindings(context.Context, []health.Finding) ([]health.Find
 	return health.Diagnose(s.observer.ObserveNetwork(s.lifetime, health.DefaultWindow, health.RoutineClosedChannels)), nil
 }
 
-// fetchAllProblems includes more closed channels than fetchFindings.
+// fetchAllProblems includes every closed channel, which can take half a minute.
 func (s *server) fetchAllProblems(context.Context, []health.Finding) ([]health.Finding, error) {
-	maxClosedCount := getClosedChannelLimit(s.findings.getResult().Value)
-	return selectProblems(health.Diagnose(s.observer.ObserveNetwork(s.lifetime, health.DefaultWindow, maxClosedCount))), nil
-}
-
-// getClosedChannelLimit divides maxListedClosedChannels among the ledgers of which findings omit closed channels.
-func getClosedChannelLimit(findings []health.Finding) int {
-	ledgerCount := 0
-	for _, finding := range findings {
-		if finding.OmitsClosedChannels() {
-			ledgerCount++
-		}
-	}
-	return max(maxListedClosedChannels/max(ledgerCount, 1), health.RoutineClosedChannels)
+	return selectProblems(health.Diagnose(s.observer.ObserveNetwork(s.lifetime, health.DefaultWindow, math.MaxInt))), nil
 }
 
 // completeChannels returns problems, or a result of fetchAllProblems if they omit closed channels and there is one.

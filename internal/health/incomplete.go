@@ -27,7 +27,7 @@ func (d *diagnosis) diagnoseIncompleteLists(ledger *registry.Ledger) (findings [
 		problem := newProblem(CauseListIncomplete, "%s has more closed channels than the %d that were read", ledger.Name, len(observed.Overview.ClosedChannels))
 		findings = append(findings, Finding{
 			Kind: KindChannel, Name: ledger.Name, Condition: OK, Ledgers: []string{ledger.Name},
-			Problem: *problem.setRemedy("`hopgate health --all` lists them all"),
+			Problem: *problem.setRemedy("`hopgate health --all` and the explorer's page of channels list them all"),
 		})
 	}
 	return findings

@@ -9,19 +9,19 @@
 | Option for the explorer | Result |
 |---|---|
 | Read all pages for each filter, and keep only the rows shown | Argued. It omits nothing, but every search reads the whole list again, and needs its own cache |
-| **Read 100,000, and say so** | Chosen |
+| Read 100,000, divided among the ledgers, and say so | Built in 84d3b41c, and undone. The explorer is promised to cover all closed channels, and a weaker promise is no fix |
 
-**Fix.** The page divides 100,000 closed channels among the ledgers that have over 10,000, and gives each at least 10,000. It warns of every incomplete list under any filter, because a filter hid the row that said so.
+**Fix.** The page warns of every incomplete list under any filter, because a filter hid the row that said so.
 The timeout starts again after every 10,000 closed channels, so a routine diagnosis has the same bound as before.
 
 **Result.** On real processes with a million closed channels, one run each. In place of a longer round trip, `health` was paused for 90% of its first 40 s.
 
-| | Before | After |
+| | Before | 84d3b41c |
 |---|---|---|
 | The explorer's first refresh | 27 s, 2,228 MB | 4 s, 338 MB |
 | The explorer after 130 s | Not measured | 411 MB |
 | `health --json` | Exit 1 with 362,000 channels | Exit 0 with all, after 59 s |
 
-**Cost.** The explorer no longer lists or searches the channels beyond its limit. `health --all` and `--json` do, and their memory still grows with the list: the tester measured 1.6 GB at a million.
+**Open.** The memory of that page, `health --all` and `--json` grows with the list. The tester measured 1.6 GB for `health` at a million. `TestKnownIssueListOfAllClosedChannelsIsHeldInMemory` shows that.
 
-**Tests.** `TestListOfChannelsWarnsOfOmissionsUnderAnyFilter`, `TestLedgersShareTheLimitOfClosedChannels` and `TestChannelListTimesOutOnlyWithoutProgress`.
+**Tests.** `TestListOfChannelsWarnsOfOmissionsUnderAnyFilter` and `TestChannelListTimesOutOnlyWithoutProgress`.

@@ -36,3 +36,4 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [A congestion limit misread its link's rate limit](limit-misreads-a-rate-limit.md) | `TestLimitEndsWhenTheRateLimitOfItsLinkRises` |
 | [Withheld bursts expired at an idle source, and their debt and pace held back other messages](withheld-bursts-regress.md) |  |
 | [Open: the first seconds of a saturated disk are up to 11 s late](saturated-disk-first-seconds.md) | `TestKnownIssueSaturatedDiskCommitsInEverLongerSteps` |
+| [A long window fills the proposers' quotas of claims](long-window-fills-the-claim-quota.md) | `TestKnownIssueBusyLinkFillsTheClaimQuotaWithinALongWindow` |

@@ -43,3 +43,4 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [`resolve` contradicted a retired destination that ran without a quorum](resolve-ignores-retired-ledger-without-quorum.md) | `TestResolutionIsRefusedWhileARetiredDestinationRunsWithoutAQuorum` |
 | [A retired ledger that could not serve failed commands that did not name it](retired-ledger-blocks-rolling-restart.md) | `TestRetiredLedgerWithLostDisksFailsNoUpOrRollingRestart` |
 | [`host replace` counted the empty disks of rebuilt hosts](host-replace-trusts-rebuilt-hosts.md) | `TestReplacementChecksTheDisksOfAStoppedRetiredLedger` |
+| [The two rotations of `TestRegistryKeyRotationAndRevocation` outlasted the challenge window](rotation-test-outlasts-its-window.md) | `TestRegistryKeyRotationAndRevocation` |

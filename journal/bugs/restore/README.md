@@ -95,3 +95,5 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [Open: a restored source resends its kept messages late](kept-messages-are-resent-late.md) | `TestKnownIssueRestoredSourceLetsKeptMessagesExpire` |
 | [A second restore from a newer backup revived a lost message](newer-backup-revives-lost-message.md) | `TestNewerBackupRevivesNoMessageThatWasSentAgain` |
 | [A disk of another history replaced the backup, and the report hid that](disk-of-another-history-replaces-the-backup.md) | `TestKnownIssueDiskOfAnotherHistoryReplacesTheBackup` |
+| [`backup` did not say that a retired ledger cannot be restored](backup-of-a-retired-ledger-was-silent.md) | `TestBackupOfARetiredLedgerSaysThatItCannotBeRestored` |
+| [The TypeScript restore tests needed an answer within a second](typescript-tests-need-an-answer-within-a-second.md) | `TestClientAcrossOperatorCommands` |

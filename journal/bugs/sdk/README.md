@@ -98,3 +98,4 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [A second process overtakes an ordered message of unknown fate](second-process-overtakes.md) | `TestKnownIssueSecondProcessOvertakesAMessageWithoutAKey` |
 | [A producer reported an unknown fate for a transaction that was only refused](transmission-after-not-leader-has-unknown-fate.md) | `TestUnansweredTransactionBehindARefusedOneStopsItsChannel` |
 | [Under rules version 4, a key's stored `backlog_full` had an unknown fate at every repeat](stored-backlog-refusal-has-unknown-fate.md) | `TestStoredBacklogRefusalOfRulesVersion4IsDefinite` |
+| [A slow TypeScript client dropped its connection to a leader that answered](typescript-drops-a-leader-that-answers.md) | `TestWorkerAndSubscriptionDoNotHang` |
