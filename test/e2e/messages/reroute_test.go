@@ -12,23 +12,38 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
+// waitForBacklog returns once id and all messages that load has saved by then are settled, or at deadline.
+func waitForBacklog(n *audited.Network, load *audited.Load, id ir.MessageID, deadline time.Time) {
+	waitForMessage := func(id ir.MessageID) {
+		for time.Now().Before(deadline) && n.GetMessage(id).SettledAt.IsZero() {
+			time.Sleep(audited.LoadInterval)
+		}
+	}
+	waitForMessage(id)
+	for _, saved := range load.ListIDs() {
+		waitForMessage(saved)
+	}
+}
+
 // Each fault lasts until a message that was saved during it has settled.
 func TestRerouteAroundFaultyHub(t *testing.T) {
 	t.Parallel()
 	for _, fault := range []struct {
 		name   string
 		inject func(n *audited.Network) (undo func())
+		// maxResendDelay is how long the source may wait for a path that it takes to be only slow.
+		maxResendDelay time.Duration
 	}{
 		{"dead", func(n *audited.Network) func() {
 			n.KillProcesses("hub-r1", "hub-r2", "hub-r3", "hub-r4")
 			return func() { n.MustRun("up") }
-		}},
-		{"drops everything", func(n *audited.Network) func() { return n.HaltLink("hub", "beta", false) }},
-		{"drops only acknowledgements", func(n *audited.Network) func() { return n.HaltLink("hub", "alpha", true) }},
+		}, 0},
+		{"drops everything", func(n *audited.Network) func() { return n.HaltLink("hub", "beta", false) }, 0},
+		{"drops only acknowledgements", func(n *audited.Network) func() { return n.HaltLink("hub", "alpha", true) }, 0},
 		{"passes one packet per second", func(n *audited.Network) func() {
 			n.MustRun("link", "set", "hub", "beta", "--rate-limit", "1")
 			return func() { n.MustRun("link", "set", "hub", "beta", "--rate-limit", "0") }
-		}},
+		}, 2 * time.Minute},
 	} {
 		t.Run(fault.name, func(t *testing.T) {
 			n := audited.Start(t, audited.Topology)
@@ -43,6 +58,7 @@ func TestRerouteAroundFaultyHub(t *testing.T) {
 			for range 10 {
 				id = n.WaitForNextID(load)
 			}
+			waitForBacklog(n, load, id, injectedAt.Add(fault.maxResendDelay))
 			message := n.WaitForSettlement(id)
 			t.Logf("after the fault, a new message executed in %s (through %s) and settled in %s",
 				message.DecidedAt.Sub(injectedAt).Round(time.Millisecond), n.GetTransit(id), message.SettledAt.Sub(injectedAt).Round(time.Millisecond))
