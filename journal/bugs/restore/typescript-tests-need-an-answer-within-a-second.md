@@ -8,7 +8,7 @@
 If a try times out, after `failoverTimeoutMs` plus the finality delay, a lost block may have applied it, so `unknown_fate` is the right answer.
 
 The failed run does not record its tries, so the timeout is inferred. The leader did not change after the restore, and in the same seconds
-[another test](../registry/rotation-test-outlasts-its-window.md) took 15 s for what usually takes one or two.
+[another test](../registry/rotation-test-outlasts-its-window.md) needed 15 s to start a command and save 24 keys.
 
 | The case alone | Failed |
 |---|---|

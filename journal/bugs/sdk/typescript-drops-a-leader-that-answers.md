@@ -1,6 +1,6 @@
 # A slow TypeScript client dropped its connection to a leader that answered
 
-**Found by** repeating the CI stages side by side on eight busy cores. `TestWorkerAndSubscriptionDoNotHang` failed in two of the first three runs.
+**Found by** repeating the CI stages side by side on eight busy cores. `TestWorkerAndSubscriptionDoNotHang` failed in four of the first five runs.
 
 **How it showed.** Of 1,500 concurrent sends over a link with a `rate_limit`, most failed with `unknown_fate`: "ledger a does not answer (no answer within 1050 ms)".
 The leader had not changed, and was answering.
