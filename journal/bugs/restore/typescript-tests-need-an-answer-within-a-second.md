@@ -18,3 +18,6 @@ The failed run does not record its tries, so the timeout is inferred. The leader
 
 **Fix.** The clients that need such a refusal, in `operations.ts`, `clock.ts`, `restore.ts` and `scope.ts`, have a `failoverTimeoutMs` of 60 s.
 No replica hangs in those cases, and they assert nothing about failover. A try that is never answered still fails them. The assertions are unchanged.
+
+`TestClientAcrossTheActivationOfScopes` failed once before that change, with `rolled_back` for incarnation 0. `newIdempotencyKey` uses the last known incarnation if its poll gets no answer
+within `failoverTimeoutMs`, which fits, and which the longer timeout also covers. That was not reproduced.

@@ -59,6 +59,19 @@ test("a send does not get the verdict of a later message with its ID", { timeout
   await assert.rejects(client.getStatus(id), { code: "outcome_unknown", message: /after this client's send was confirmed/ });
 });
 
+test("a message that settles between the reads of its two ends has its result", { timeout: 120_000 }, async (context) => {
+  const id = await client.send("a", { destination: "b", payload: "x" });
+  const arrivals = [{}, { verdict: "executed", result: Buffer.from("result").toString("base64") }];
+  const answers: Record<string, () => unknown> = {
+    GetSourceStatus: () => ({ status: { verdict: "executed", maxAgeMs: "3600000" } }),
+    GetDestinationStatus: () => arrivals.shift(),
+  };
+  context.mock.method(Endpoint.prototype, "call", (method: string) => Promise.resolve(answers[method]?.() ?? {}));
+  const status = await client.getStatus(id);
+  assert.ok(status.state === "executed", JSON.stringify(status));
+  assert.deepEqual([status.resultUnknown, Buffer.from(status.result).toString()], [undefined, "result"]);
+});
+
 test("an execution that only the source reports has an unknown result", { timeout: 120_000 }, async (context) => {
   await runCommand("chaos heal");
   const reader = await Client.open(directory, { requestTimeoutMs: 1000 });

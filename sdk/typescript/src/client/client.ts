@@ -571,11 +571,11 @@ export class Client {
   }
 
   /** Also sets a missing `query.digest` from the source, so that later reads stay with this message. Without `tracesPath` it asks only the two ends. */
-  async #readStatus(query: MessageQuery, tracesPath = true): Promise<Outcome | Pending> {
+  async #readStatus(query: MessageQuery, tracesPath = true, settlement?: Responses["GetSourceStatus"]["status"]): Promise<Outcome | Pending> {
     const { id } = query;
     const { destination } = parseEnds(id);
     const readArrival = () => this.#read(destination, "GetDestinationStatus", { id, digest: query.digest }).catch(ignoreOutage);
-    let status = query.digest === undefined ? await this.#tryReadSource(query) : undefined;
+    let status = settlement ?? (query.digest === undefined ? await this.#tryReadSource(query) : undefined);
     if (status && "error" in status) return describeWithoutSource(status, await readArrival());
     query.digest ??= status?.digest;
     const arrival = await readArrival();
@@ -587,9 +587,12 @@ export class Client {
       if (status?.needsResolution) return { ...outcome, needsResolution: true };
       return status?.resolved ? { ...outcome, resolved: true, resolvedVerdict: status.verdict } : outcome;
     }
+    const isArrivalOlder = arrival !== undefined && status === undefined;
     status ??= await this.#tryReadSource(query);
     if ("error" in status) return describeWithoutSource(status, arrival);
     const { verdict, expectedBy, noPath, resolved } = status;
+    // The message may have settled between the two reads, and only the destination has its result.
+    if (verdict && isArrivalOlder) return this.#readStatus(query, tracesPath, status);
     if (verdict) return { ...convertOutcome(verdict), resolved };
     if (status.needsResolution) {
       const reason = "the destination cannot tell whether this message executed; it waits for `hopgate resolve`";
