@@ -24,7 +24,7 @@ func DecodeStoredState(position storage.Position, encodedSpans []byte) (StoredSt
 
 // includesLastBlock reports whether s has applied the last block of other.
 func (s *StoredState) includesLastBlock(other *StoredState) bool {
-	if s.Height <= other.Height {
+	if s.Height <= other.Height || other.Height == 0 {
 		return other.Height == 0 || s.Height == other.Height && s.Time == other.Time
 	}
 	isOtherRecorded := len(other.Spans) > 0 && other.Spans[len(other.Spans)-1].LastHeight == other.Height

@@ -80,6 +80,14 @@ func TestDiskIsComparedWithABackupByItsBlocks(t *testing.T) {
 	}
 }
 
+func TestDiskOfAnyHistoryIncludesTheZeroState(t *testing.T) {
+	for _, term := range []uint64{2, HistorySpan + 1, ir.IncarnationSpan + 1} {
+		if result := compareBlocks(t, []testBlock{{2, 10}, {term, 20}}, 2, true, &StoredState{}); !result.HasBackup {
+			t.Errorf("the result for a disk of term %d is %+v, expected HasBackup", term, result)
+		}
+	}
+}
+
 func TestOnlyALaterTermWithoutTheLastBlockIsDivergent(t *testing.T) {
 	const restored = ir.IncarnationSpan + 1
 	backup := buildStoredState([]testBlock{{2, 10}, {2, 20}})
