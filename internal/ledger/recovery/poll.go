@@ -9,6 +9,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/ledger/group"
 	"github.com/fallowmere/hopgate/internal/ledger/raftlog"
 	"github.com/fallowmere/hopgate/internal/wire"
+	"github.com/fallowmere/hopgate/ir"
 )
 
 type pollAnswer struct {
@@ -80,7 +81,7 @@ func (r *Recovery) handlePollTimer() {
 		r.joinPolledGroup("majority", term, floor, r.hasEnoughOriginals() && !raftlog.IsUnverifiedTerm(term))
 		return
 	}
-	if r.log == nil || isLate && r.followRestore() || r.finishPartialRound() {
+	if r.log == nil || isLate && (r.followRestore() || r.joinForcedMajority()) || r.finishPartialRound() {
 		return
 	}
 	if now-r.loggedAt >= pollLogInterval {
@@ -104,6 +105,32 @@ func (r *Recovery) canForceRecovery() bool {
 	return !slices.ContainsFunc(r.group.Peers, func(peer *group.Member) bool {
 		return r.answers[peer.Index].round == 0 && !slices.Contains(r.config.LostReplicas, peer.Name)
 	})
+}
+
+// joinForcedMajority joins a majority that a forced recovery has moved to the first term of a later history, if that
+// majority cannot elect a leader because this replica's log is its floor. It reports whether it did. This replica has
+// cast no vote and acknowledged no entry in that history, and a member of that majority cannot use this rule.
+func (r *Recovery) joinForcedMajority() bool {
+	term, floor, _, _ := r.summarizePoll()
+	// The first term of an incarnation shows only that a member has truncated its log for a restore.
+	isForcedTerm := term%raftlog.HistorySpan == 0 && term%ir.IncarnationSpan != 0
+	if !isForcedTerm || term == r.node.GetTerm() || floor != r.log.GetLast() {
+		return false
+	}
+	forcedCount := 0
+	for _, answer := range r.answers {
+		if answer.term == term && answer.last.IsBefore(floor) {
+			forcedCount++
+		}
+	}
+	if forcedCount < r.group.Majority {
+		return false
+	}
+	if !r.prepareRestore() {
+		r.joinPolledGroup("forced majority", term, floor, r.hasEnoughOriginals())
+		return true
+	}
+	return r.log == nil
 }
 
 // getSilentMembers returns the names of the peers that have not answered the current round.

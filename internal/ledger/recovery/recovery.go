@@ -25,7 +25,7 @@ import (
 //
 // The replica then counts as having voted in that term, and neither votes for nor campaigns with a
 // log that is behind the floor. partial.go has a third proof for a group of four, and
-// copy.go the rule for disks that are copies.
+// copy.go the rule for disks that are copies. poll.go has the exceptions of a forced recovery.
 // journal/decisions/recovery-rule.md has the argument; models/recovery.pml checks it.
 
 const (

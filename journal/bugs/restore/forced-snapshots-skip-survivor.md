@@ -24,3 +24,13 @@ Eight tests that force a recovery without a member now name it, with the same as
 
 **Cost.** A forced recovery of originals without a member needs `--lost-replicas`, which 54749450 did not. Without it the replicas wait, and lose nothing.
 A replica of 54749450 keeps the old rule, so the new one holds once the forced replicas are upgraded.
+The wait also exposed [a stall behind a member without the flag](forced-majority-needs-unforced-member.md).
+
+**Second reading of the nine changed tests,** by a model that did not write them. No assertion, timeout or seed is weaker.
+
+| Tests | Verdict |
+|---|---|
+| `TestRunningMemberOfAbandonedHistoryIsSetAside`, `TestKnownIssueDiscardedDataStaysAfterAForcedRecovery`, `TestOneOfTwoHistoriesWithTheSameTermsIsSetAside`, `TestForcedRecoveryThatLosesBlocksStops`, `TestAbandonedSurvivorDoesNotEndTheWaitOfALaterLeader` | As strict. Each names exactly the members that were silent, so it reaches the same state, and checks what follows the forced recovery |
+| `TestSilentMemberMayHaveTheOnlyCopyOfAFinalBlock` | As strict. Its unforced half now also shows that the names alone skip no member |
+| `TestMissingMemberNeedsForcedRecovery`, `TestForcedRecoveryWithoutOneMember` | As strict for the new contract. They no longer show that the flag alone skips a member, which is the intended break. The first has an unforced member only with an equal log, so it missed the stall |
+| `TestForcedVolumeSnapshotsWaitForASurvivor` | Stricter: it forbids any leader during the wait, and checks the next ID with a forced and an unforced survivor. Four snapshots in place of three dropped the case of two silent members. `TestForcedMajorityContinuesFromAnUnforcedSurvivor` has it again, with one of them lost |
