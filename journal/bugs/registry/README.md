@@ -44,3 +44,4 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [A retired ledger that could not serve failed commands that did not name it](retired-ledger-blocks-rolling-restart.md) | `TestRetiredLedgerWithLostDisksFailsNoUpOrRollingRestart` |
 | [`host replace` counted the empty disks of rebuilt hosts](host-replace-trusts-rebuilt-hosts.md) | `TestReplacementChecksTheDisksOfAStoppedRetiredLedger` |
 | [The two rotations of `TestRegistryKeyRotationAndRevocation` outlasted the challenge window](rotation-test-outlasts-its-window.md) | `TestRegistryKeyRotationAndRevocation` |
+| [`host replace` refused the intact disks of a retired ledger that was once recovered](host-replace-refuses-recovered-retired-ledger.md) | `TestDiskOfAnyHistoryIncludesTheZeroState` |

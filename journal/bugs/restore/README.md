@@ -94,6 +94,7 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [A forced recovery on volume snapshots did not wait for the surviving disk](forced-snapshots-skip-survivor.md) | `TestForcedVolumeSnapshotsWaitForASurvivor` |
 | [Open: a restored source resends its kept messages late](kept-messages-are-resent-late.md) | `TestKnownIssueRestoredSourceLetsKeptMessagesExpire` |
 | [A second restore from a newer backup revived a lost message](newer-backup-revives-lost-message.md) | `TestNewerBackupRevivesNoMessageThatWasSentAgain` |
-| [A disk of another history replaced the backup, and the report hid that](disk-of-another-history-replaces-the-backup.md) | `TestKnownIssueDiskOfAnotherHistoryReplacesTheBackup` |
+| [A disk of another history replaced the backup, and the report hid that](disk-of-another-history-replaces-the-backup.md) | `TestRestoreIsNotFinishedOnADiskOfAnotherHistory` |
 | [`backup` did not say that a retired ledger cannot be restored](backup-of-a-retired-ledger-was-silent.md) | `TestBackupOfARetiredLedgerSaysThatItCannotBeRestored` |
 | [The TypeScript restore tests needed an answer within a second](typescript-tests-need-an-answer-within-a-second.md) | `TestClientAcrossOperatorCommands` |
+| [A forced majority had no leader if a member without the flag had the longest log](forced-majority-needs-unforced-member.md) | `TestForcedMajorityElectsAnUnforcedMemberWithTheLongestLog` |

@@ -55,3 +55,4 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [At a full quota, a partly pinned channel expired behind its own detour](pinned-resends-overtake-a-detour.md) | `TestKnownIssueAlternatingPinnedPathsExpireAtAFullQuota` |
 | [Open: an ordered channel hardly advances while a hub's outbox and `early_bytes` are both full](channel-between-two-full-quotas.md) |  |
 | [A message waited 15 s on each of several dead paths](relapse-wait-repeats-on-each-dead-path.md) | `TestMessageWaitsOnceForSeveralDeadPaths` |
+| [`TestRerouteAroundFaultyHub` passed only if its slow link was first reported as stalled](reroute-test-depends-on-a-stall-report.md) | `TestRerouteAroundFaultyHub` |

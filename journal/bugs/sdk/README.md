@@ -99,3 +99,4 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [A producer reported an unknown fate for a transaction that was only refused](transmission-after-not-leader-has-unknown-fate.md) | `TestUnansweredTransactionBehindARefusedOneStopsItsChannel` |
 | [Under rules version 4, a key's stored `backlog_full` had an unknown fate at every repeat](stored-backlog-refusal-has-unknown-fate.md) | `TestStoredBacklogRefusalOfRulesVersion4IsDefinite` |
 | [A slow TypeScript client dropped its connection to a leader that answered](typescript-drops-a-leader-that-answers.md) | `TestWorkerAndSubscriptionDoNotHang` |
+| [A TypeScript status lacked the result of a message that settled between two reads](typescript-status-misses-a-result.md) | `TestStatusAcrossRestores` |
