@@ -71,6 +71,20 @@ func TestNewerBackupRevivesNoMessageThatWasSentAgain(t *testing.T) {
 	n.waitForExecution(n.kept)
 }
 
+func TestNewerBackupRevivesNoMessageWhoseRepeatWasDeferred(t *testing.T) {
+	t.Parallel()
+	n := takeTwoBackups(t)
+	n.restoreFrom(n.older)
+	repeated := n.saveMessage(alpha, "deferred")
+	n.startAll(n.listRelayers())
+	n.waitUntil("beta has deferred the repeat", func() bool {
+		return n.GetGateway(beta).GetDestinationStatus(repeated).DeferralReason != ""
+	})
+	if n.isExecutedAfterRestore(n.newer, n.lost) {
+		t.Errorf("%v has executed, although the first restore had lost it and beta had received %v", n.lost, repeated)
+	}
+}
+
 func TestKeptMessageExecutesAfterAnIncarnationThatHasSentNothing(t *testing.T) {
 	t.Parallel()
 	n := takeTwoBackups(t)

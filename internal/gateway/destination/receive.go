@@ -57,6 +57,8 @@ type inStream struct {
 	EarlyBytes uint64
 	// HighestDecided is the highest sequence with a verdict.
 	HighestDecided uint64
+	// ReceivedOffset is the highest incarnation offset in the sequence of a verified attempt, from rules version 5 on.
+	ReceivedOffset uint64 `json:",omitzero"`
 	RepeatLoggedAt ir.Time
 
 	// index locates decisions in the history; see decisionSpan.
@@ -130,7 +132,7 @@ func (d *Destination) ReceiveAttempt(packet *ir.Packet, header *ir.Header) *ir.E
 	}
 	d.releaseResults(stream, attempt.Settled)
 	d.closeEarlierIncarnations(stream, stream.SourceSettled)
-	d.closeSupersededIncarnations(stream)
+	d.closeSupersededIncarnations(stream, header.ID.Sequence)
 	if verdict := stream.Decided.Get(header.ID.Sequence); verdict != 0 {
 		d.block.Totals.RepeatedAttempts++
 		d.scheduleAcknowledgement(stream, attempt).Sequences.Add(header.ID.Sequence)

@@ -17,17 +17,18 @@ func (d *Destination) closeEarlierIncarnations(stream *inStream, settled uint64)
 }
 
 // closeSupersededIncarnations gives an unknown outcome to the undecided messages from before the incarnation of the
-// highest decided one, once the source has left that incarnation too. It may have lost such a message, which its sender
-// then sent again, and a later restore from a newer backup brings that message back.
-func (d *Destination) closeSupersededIncarnations(stream *inStream) {
-	highest := max(stream.HighestDecided, stream.span.high)
-	if highest <= ir.IncarnationSpan || !d.block.HasRulesV5() {
+// highest received one, once the source has left that incarnation too. It may have lost such a message, which its sender
+// then sent again, and a later restore from a newer backup brings that message back. sequence is that of a new attempt.
+func (d *Destination) closeSupersededIncarnations(stream *inStream, sequence uint64) {
+	highest := max(stream.HighestDecided, stream.span.high, stream.ReceivedOffset)
+	if max(highest, sequence) < ir.IncarnationSpan || !d.block.HasRulesV5() {
 		return
 	}
 	offset := d.block.GetSequenceOffset(stream.Stream.Source, highest)
 	if offset > stream.Decided.Watermark && offset < d.block.Registry.GetLedger(stream.Stream.Source).Incarnation.GetOffset() {
 		d.markUnknown(stream, offset+1)
 	}
+	stream.ReceivedOffset = max(stream.ReceivedOffset, d.block.GetSequenceOffset(stream.Stream.Source, sequence))
 }
 
 // ApplyStreamEnds gives an unknown outcome to every message of the source that a lost block may have executed.

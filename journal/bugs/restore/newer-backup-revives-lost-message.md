@@ -15,12 +15,15 @@ It closes the lost sequences only on an attempt that shows all kept messages as 
 | The second revision lists what the first restore has kept | Not built. It is exact, but needs a new field, and a record of that height that survives the second loss |
 | **The destination closes the earlier sequences** | Chosen |
 
-**Fix.** A repeated send is on the same stream as the lost message. So under rules version 5, a destination that has decided a message of an incarnation that the source has since left
+**Fix.** A repeated send is on the same stream as the lost message. So under rules version 5, a destination that has received a message of an incarnation that the source has since left
 gives every undecided message of the earlier incarnations an unknown outcome. A first restore, and an incarnation that has sent nothing, change nothing.
 
-**Tests.** `TestNewerBackupRevivesNoMessageThatWasSentAgain` and `TestKeptMessageExecutesAfterAnIncarnationThatHasSentNothing`.
+The first form counted only decided messages. A model tester (this round's fixes) had the application defer the repeat, which the second restore then lost, so its client sent a third copy, and two executed.
+The destination now stores the highest incarnation of any verified attempt, in `ReceivedOffset`. Reading the waiting messages instead would miss one that a quota or the restore has dropped.
 
-**Cost.** A message that both restores have kept needs `resolve` if it was still undecided at the second one, and a later message had overtaken it. The tester's script has one, because its restores are 14 s apart.
+**Tests.** `TestNewerBackupRevivesNoMessageThatWasSentAgain`, `TestNewerBackupRevivesNoMessageWhoseRepeatWasDeferred` and `TestKeptMessageExecutesAfterAnIncarnationThatHasSentNothing`.
+
+**Cost.** A message that both restores have kept needs `resolve` if it was still undecided at the second one, and a later message had reached the destination. The tester's script has one, because its restores are 14 s apart.
 
 **Open.** If the stream has carried nothing in between, the destination has no evidence, and the message executes once, although it was `unknown_message`: `TestKnownIssueNewerBackupRevivesAMessageThatWasNotSentAgain`.
 That breaks the promise that no lost message executes after its destination has the revision, or after a new one. Its ID still executes once, and it was a saved message.
