@@ -35,6 +35,8 @@ func ServeDiskQuery(response http.ResponseWriter, request *http.Request, directo
 	file.LedgerID = record.ID
 	// The restore on this host reports a disk that it cannot replace.
 	_, isOriginal, _ := file.inspectDisk(directory.GetDataDirectory(query.Replica), query.Replica, false)
+	generation, _, _ := directory.LoadDiskGeneration(query.Replica) // It is 0 after an error.
+	isOriginal = isOriginal && generation >= query.MinGenerations[query.Replica]
 	_ = json.NewEncoder(response).Encode(isOriginal) // The caller has gone.
 }
 

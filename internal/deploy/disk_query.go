@@ -22,6 +22,8 @@ type DiskQuery struct {
 	Replica      string           `json:"replica"`
 	Position     storage.Position `json:"position"`
 	EncodedSpans []byte           `json:"encoded_spans"`
+	// MinGenerations has the lowest disk generation of an original, by replica. The next start erases an earlier disk.
+	MinGenerations map[string]uint32 `json:"min_generations,omitempty"`
 }
 
 // CountOriginalDisks sends query for each of the stopped replicas called names, and counts the answers that are true.

@@ -85,8 +85,7 @@ func (l *HostLoss) inspectLedger(ctx context.Context, record *registry.Ledger) (
 	if len(lost) == 0 {
 		return false, nil
 	}
-	// neverMoved has the silent members whose data no replacement discards at their next start.
-	var silent, neverMoved, outdated, damaged []string
+	var silent, silentNames, outdated, damaged []string
 	currentCount, majority := 0, (len(lost)+len(survivors))/2+1
 	for _, name := range survivors {
 		process := l.current.GetProcess(name)
@@ -94,9 +93,7 @@ func (l *HostLoss) inspectLedger(ctx context.Context, record *registry.Ledger) (
 		switch {
 		case err != nil:
 			silent = append(silent, name+" on host "+process.Host)
-			if process.Generation == 0 {
-				neverMoved = append(neverMoved, name)
-			}
+			silentNames = append(silentNames, name)
 		case status.State != string(ledger.RoleRecovering) && !status.AwaitsRestore:
 			currentCount++
 		case status.IsEarlierRelease(): // It neither reports the state of its disk nor accepts a declaration.
@@ -109,8 +106,8 @@ func (l *HostLoss) inspectLedger(ctx context.Context, record *registry.Ledger) (
 	switch {
 	case currentCount >= majority:
 		return false, nil
-	case isRetired && len(silent) > 0 && len(survivors)-len(damaged)-len(silent)+
-		CountOriginalDisks(ctx, l.probe.credentials, l.current, neverMoved, DiskQuery{}) >= majority:
+	case isRetired && len(silent) > 0 && len(survivors)-len(damaged)-len(silent)+CountOriginalDisks(ctx, l.probe.credentials,
+		l.current, silentNames, DiskQuery{MinGenerations: netdir.MapReplacementGenerations(l.current)}) >= majority:
 		return false, nil // It need not run while a majority keeps its data.
 	case len(survivors) < majority:
 		return false, ir.Errorf(ir.CodeUnavailable, "ledger %s has no majority without %s", record.Name, strings.Join(lost, ", "))

@@ -7,3 +7,6 @@
 **Cause.** The query compares a disk with the zero state. `includesLastBlock` accepted that state only for a disk without blocks, and otherwise required the same history, which is 0.
 
 **Fix.** Every state includes the state without blocks. **Test:** `TestDiskOfAnyHistoryIncludesTheZeroState`. The tester's script passes.
+
+**An older bug with the same message.** A replica that was ever replaced or rotated was not asked about, because its next start may erase its disk. Now the query has the generation of each replica's last replacement,
+and the host compares it with the disk's, as that start does. **Test:** `TestReplacementCountsAMovedRetiredDiskOnlyIfItsNextStartKeepsIt`.

@@ -81,6 +81,24 @@ func TestReplacementChecksTheDisksOfAStoppedRetiredLedger(t *testing.T) {
 	requireOutput(t, d.Run("inbox", "--ledger", "b"), id, "")
 }
 
+func TestReplacementCountsAMovedRetiredDiskOnlyIfItsNextStartKeepsIt(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t)
+	d.hosts["host0"].MustRun("down", "--host", "host0")
+	d.replaceHost("host0", "spare0")
+	d.MustRun("ledger", "retire", "b")
+	d.runOnHosts("down", "b")
+	d.hosts["host1"].MustRun("down", "--host", "host1")
+	replace := []string{"host", "replace", "host1", "spare1", "--address", "127.0.0.1", "--dry-run"}
+	d.MustRun(replace...)
+
+	// A replica erases a disk whose generation precedes its replacement.
+	for _, name := range []string{"b-r1", "b-r2", "b-r3", "b-r4"} {
+		d.RequireNoError(d.hosts["spare0"].Directory.SaveDiskGeneration(name, 0))
+	}
+	requireFailure(t, d.Run(replace...), "the retired ledger b could lose its data")
+}
+
 func TestDrainKeepsTheQuorumOfARetiredLedgerUnlessItRunsInPart(t *testing.T) {
 	t.Parallel()
 	d := startDeployment(t)
