@@ -80,7 +80,7 @@ func NewReplica(env actor.Environment, config Config) *Replica {
 		Suspend: r.suspend, OpenSession: r.openSession, JoinRaft: r.startRaft, GetIncarnations: r.getIncarnations,
 		GetTermSpans:  func() raftlog.TermSpans { return r.termSpans },
 		HandlePoll:    func() { r.diskWitness.StartRound() },
-		PrepareReplay: r.prepareReplay,
+		PrepareReplay: r.prepareReplay, NeedsRunningMajority: r.needsRunningMajority,
 	})
 	r.permits = permit.NewGate(config.Ledger, config.RestorePermits, permit.Restores{
 		GetIncarnations: r.getIncarnations, CheckUnprovenBlocks: r.checkUnprovenBlocks,

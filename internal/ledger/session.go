@@ -83,9 +83,16 @@ func (r *Replica) openSession() {
 // prepareReplay fails the process if neither its last result nor a running majority could refute a wrong replay of the log.
 func (r *Replica) prepareReplay(hasRunningMajority bool) {
 	if r.config.BuildRecord != nil {
-		eventloop.CheckError(r.config.BuildRecord.AdoptBuild(!hasRunningMajority && r.log.GetLast().Index > r.applied.Index))
+		eventloop.CheckError(r.config.BuildRecord.AdoptBuild(!hasRunningMajority && r.hasUnappliedEntries()))
 	}
 }
+
+// needsRunningMajority reports whether prepareReplay fails without one.
+func (r *Replica) needsRunningMajority() bool {
+	return r.config.BuildRecord != nil && r.hasUnappliedEntries() && r.config.BuildRecord.MayLackResult()
+}
+
+func (r *Replica) hasUnappliedEntries() bool { return r.log.GetLast().Index > r.applied.Index }
 
 // startSession replaces the session by loaded, which has what comes from the disk, with new parts.
 func (r *Replica) startSession(loaded session, hardState storage.HardState) {

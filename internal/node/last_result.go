@@ -106,12 +106,17 @@ func (r *lastResult) isComplete() bool {
 // MarkComplete implements digest.BuildRecord.
 func (r *lastResult) MarkComplete() { copy(r.memory[digest.LastResultSize:], r.bootMark[:]) }
 
+// MayLackResult implements digest.BuildRecord.
+func (r *lastResult) MayLackResult() bool {
+	return !r.isComplete() && r.storedBuild != "" && r.storedBuild != r.build
+}
+
 // AdoptBuild implements digest.BuildRecord.
 func (r *lastResult) AdoptBuild(needsLastResult bool) error {
-	if needsLastResult && !r.isComplete() && r.storedBuild != "" && r.storedBuild != r.build {
-		return fmt.Errorf("the machine failed while another build ran, so this build could change confirmed results unnoticed; "+
-			"stop the ledger, then start it once with the earlier build (SHA-256 %s), or, if no handler has changed without a "+
-			"new version, delete the files run/NAME.build of its replicas", r.storedBuild)
+	if needsLastResult && r.MayLackResult() {
+		return fmt.Errorf("the machine failed while this replica ran another build, so this build could change confirmed results "+
+			"unnoticed; leave the other replicas running, and start only this one with that build (SHA-256 %s), or, if no handler "+
+			"has changed without a new version, delete %s", r.storedBuild, r.buildPath)
 	}
 	return r.storeBuild(r.build)
 }

@@ -14,8 +14,10 @@ const LastResultSize = 48
 
 // BuildRecord knows which build has applied the blocks whose results a power loss can take from a ReplayGuard's memory.
 type BuildRecord interface {
+	// MayLackResult reports whether the memory may lack a result of another build.
+	MayLackResult() bool
 	// AdoptBuild durably records this process's build, and precedes its first block. With needsLastResult, it
-	// fails if the memory may lack a result of another build.
+	// fails if MayLackResult.
 	AdoptBuild(needsLastResult bool) error
 	// MarkComplete is called once this process has applied every block that an earlier one can have applied.
 	MarkComplete()

@@ -35,6 +35,7 @@ func (a pollAnswer) countsAsEmpty(floor raftlog.Position) bool {
 
 func (r *Recovery) startPoll() {
 	r.round += 1 + r.round%2
+	r.runningMajorityDeadline = 0
 	r.answers = make([]pollAnswer, len(r.group.Members))
 }
 
@@ -248,6 +249,9 @@ func (r *Recovery) finishPollRound(isPartial bool) {
 	if emptyCount >= r.group.Majority || !isPartial && r.prepareRestore() || !r.node.IsJoined() && r.postponeJoin(term, floor) {
 		return
 	}
+	if !isPartial && !r.node.IsJoined() && r.awaitRunningMajority() {
+		return
+	}
 	proof, hasOriginals := "poll", r.hasEnoughOriginals()
 	if isPartial {
 		proof, r.needsFence, r.answers = "partial poll", true, nil
@@ -257,6 +261,18 @@ func (r *Recovery) finishPollRound(isPartial bool) {
 	} else if floor.IsBefore(r.floor) {
 		r.floor = floor
 	}
+}
+
+// awaitRunningMajority reports whether the replica goes on polling, because joinGroup would fail the process now. Its
+// peers need its answers to finish their own polls, and can then send it a fence.
+func (r *Recovery) awaitRunningMajority() bool {
+	if !r.lifecycle.NeedsRunningMajority() || r.countCurrentPeers() >= r.group.Majority {
+		return false
+	}
+	if r.runningMajorityDeadline == 0 {
+		r.runningMajorityDeadline = r.env.Elapsed() + runningMajorityTimeout
+	}
+	return r.env.Elapsed() < r.runningMajorityDeadline
 }
 
 // isNewLedger reports whether so many peers are still at genesisTerm that no majority can have elected

@@ -35,6 +35,8 @@ const (
 	// forcedPollDelay is how long a forced recovery still waits for all members.
 	forcedPollDelay = 2 * time.Second
 	pollLogInterval = 10 * time.Second
+	// runningMajorityTimeout is how long after a complete poll a replica that cannot replay alone waits for its peers.
+	runningMajorityTimeout = 5 * time.Second
 )
 
 // Config has the fields of the replica's configuration with the same names.
@@ -63,6 +65,8 @@ type Lifecycle struct {
 	HandlePoll func()
 	// PrepareReplay precedes JoinRaft. hasRunningMajority is set if a majority takes part in Raft without this replica.
 	PrepareReplay func(hasRunningMajority bool)
+	// NeedsRunningMajority reports whether PrepareReplay fails the process without one.
+	NeedsRunningMajority func() bool
 }
 
 // Recovery decides when a replica may take part in Raft, when it is current, and when its data must be set aside.
@@ -199,6 +203,8 @@ type state struct {
 	// suspectFloor is the floor of the last complete poll that had too few originals, or nil.
 	suspectFloor *raftlog.Position
 	pollTimer    eventloop.Deadline
+	// runningMajorityDeadline is set once awaitRunningMajority has postponed the end of this poll.
+	runningMajorityDeadline time.Duration
 }
 
 // genesisTerm tells a member of a new ledger from an empty directory. No leader has it.

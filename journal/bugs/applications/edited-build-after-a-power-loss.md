@@ -25,7 +25,7 @@ result file. A file without this boot's hash may be outdated. The replica then e
 In that state the disks are the same whether the new build is harmless or not, so a rule that does not run the earlier build must refuse both or accept both.
 
 **Cost.** Nothing per block. A binary with its own applications hashes itself at each start (`sha256sum` takes 0.18 s for 58 MB), and syncs three times at its start and once at its exit.
-If a power loss stops half of such a ledger and the binary has changed too, the ledger waits for one start of the earlier build, or for the deletion of the files.
+If a power loss stops half of such a ledger and the binary has changed too, the ledger waits for one start of each replica with its earlier build, or for the deletion of the files.
 An upgrade works as before after a crash of the processes, a clean stop, or a power loss beside a running majority.
 
 **Tests.** `TestEditedBuildChangesNoResultAfterAPowerLoss` was the expected failure. `TestUpgradeWorksAfterACrash` and `TestOnlyAnUncheckedReplayByAnotherBuildIsRefused` have the cases that must not be refused.

@@ -122,3 +122,30 @@ func TestUpgradeWorksAfterACrash(t *testing.T) {
 		}
 	}
 }
+
+func TestEachReplicaStartsWithItsOwnBuildAfterAPowerLossInAnUpgrade(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, counterOptions)
+	earlier, later := network.Executable, testnet.BuildBinary(t, counterPackage+"2")
+	network.Executable = later
+	network.MustRun("restart", "--rolling", "beta-r1", "beta-r2")
+	network.MustRun("call", "--ledger", "beta", "--app", countertest.Name, "--input", "{}")
+	network.MustRun("chaos", "kill", "--ledger", "beta")
+	for _, name := range []string{"beta-r1", "beta-r2", "beta-r3", "beta-r4"} {
+		requireNoError(t, os.Remove(network.Directory.GetLastResultPath(name)))
+	}
+	// It succeeds if a replica of the earlier build had stored its state before the kill.
+	if result := network.Run("up", "beta"); result.ExitCode != 0 {
+		if !strings.Contains(result.Stderr, "start only this one with that build") {
+			t.Fatalf("up printed %q, expected the remedy for one replica", result.Stderr)
+		}
+		network.Executable = earlier
+		// The other of the two may exit only during the first of these commands.
+		if network.Run("up", "beta-r3", "beta-r4").ExitCode != 0 {
+			network.MustRun("up", "beta-r3", "beta-r4")
+		}
+	}
+	if sum := testnet.QueryApplication[countertest.Summary](network, "beta", countertest.Name, "").Sum; sum != 1 {
+		t.Errorf("the sum is %d, expected 1", sum)
+	}
+}
