@@ -89,6 +89,9 @@ func (s segment) scanFrames() (scan segmentScan, err error) {
 	}
 	defer file.Close()
 	reader := bufio.NewReaderSize(file, 64<<10)
+	if header, err := reader.Peek(len(segmentHeader)); errors.Is(err, io.EOF) && isHeaderPrefix(header) {
+		return segmentScan{isDamaged: true}, nil
+	}
 	if err := readHeader(reader, file.Name(), segmentHeader); err != nil {
 		return scan, err
 	}

@@ -2,7 +2,9 @@ package archive
 
 import (
 	"bytes"
+	"fmt"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/fallowmere/hopgate/ir"
@@ -53,5 +55,23 @@ func TestWriterRefusesASegmentOfALaterFormatAndLeavesItUnchanged(t *testing.T) {
 		if !bytes.Equal(readFile(t, path), expected) {
 			t.Errorf("header %q: the writer changed the segment", header)
 		}
+	}
+}
+
+func TestSegmentShorterThanItsFirstLineIsDamagedUntilABackupRepairsIt(t *testing.T) {
+	for _, size := range []int{0, len(segmentHeader) - 1} {
+		a, history := newTestArchive(t), newHistory(0, nil, 5)
+		a.runArchiver(0, history[:3], 1)
+		path := segment{a.getDirectory(0), 1}.getPath(segmentSuffix)
+		backup := readFile(t, path)
+		requireNoError(t, os.Truncate(path, int64(size)))
+		for range 2 { // The second start rebuilds the indexes of earlier segments.
+			a.runArchiver(0, history, 4)
+			if defects := a.listDefects(); !strings.Contains(fmt.Sprint(defects), path+" is incomplete or damaged") {
+				t.Errorf("size %d: got the defects %q, expected damage in %s", size, defects, path)
+			}
+		}
+		requireNoError(t, os.WriteFile(path, backup, fileMode))
+		a.expectDefects()
 	}
 }

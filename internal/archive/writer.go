@@ -78,6 +78,9 @@ func openWriter(directory string, segmentSize int64, firstRetained uint64, warn 
 
 // truncateTail cuts the segment at its first damaged frame. It first saves a tail that may hold intact records.
 func (w *writer) truncateTail(scan segmentScan, warn func(format string, arguments ...any)) error {
+	if w.size == 0 { // The header is incomplete too.
+		return errors.Join(w.Close(), w.startSegment(w.segment.firstIndex))
+	}
 	if scan.hasDataAfterDamage {
 		directory, err := w.segment.saveTail(scan)
 		if err != nil {

@@ -14,3 +14,7 @@ A line that names a later version is still refused, and that file is not changed
 **Tests.** `TestWriterContinuesASegmentWithADamagedFirstLine` and `TestWriterIndexesAnEarlierSegmentWithADamagedFirstLine` failed without the fix. `TestDamagedHeaderHidesNoLaterProof` now runs the archiver on the damaged file.
 
 **Cost.** One more read of 18 bytes per ledger and start.
+
+**Regression.** A model tester (recent fixes) emptied the last segment after the ledger had pruned its records. The repair completed the line, so the scan saw a clean end, and neither the archiver nor a lookup named the file or a backup.
+A file that is truncated within the line is now damaged at offset 0, and is written again only if the ledger still has its records (`TestSegmentShorterThanItsFirstLineIsDamagedUntilABackupRepairsIt`).
+Comparing the end with the synced index in `openWriter` was rejected by reading: the next start would index the file, and no lookup would name it. A cut exactly between two frames is still reported only as missing records.
