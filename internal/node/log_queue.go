@@ -43,12 +43,19 @@ func NewLogQueue(output io.Writer) *LogQueue {
 
 // Write implements io.Writer for one line. It never blocks.
 func (q *LogQueue) Write(line []byte) (int, error) {
-	select {
-	case q.lines <- bytes.Clone(line):
-	default:
+	if !q.tryEnqueue(line) {
 		q.droppedCount.Add(1)
 	}
 	return len(line), nil
+}
+
+func (q *LogQueue) tryEnqueue(line []byte) bool {
+	select {
+	case q.lines <- bytes.Clone(line):
+		return true
+	default:
+		return false
+	}
 }
 
 // Close waits up to logFlushTimeout for the queued lines.
@@ -69,6 +76,8 @@ type fileLogQueue struct {
 	// mutex serializes Write.
 	mutex     sync.Mutex
 	isStalled bool
+	// overflowLine is the last line if the queue was full. The next Write drops it, and Close writes it.
+	overflowLine []byte
 }
 
 // signalingWriter puts a value into signal after each write, unless that is full.
@@ -100,7 +109,13 @@ func (q *fileLogQueue) Write(line []byte) (int, error) {
 		q.isStalled = false
 	default:
 	}
-	count, err := q.queue.Write(line)
+	if q.overflowLine != nil {
+		q.overflowLine = nil
+		q.queue.droppedCount.Add(1)
+	}
+	if !q.queue.tryEnqueue(line) {
+		q.overflowLine = bytes.Clone(line)
+	}
 	if !q.isStalled {
 		select {
 		case <-q.writeSignal:
@@ -108,11 +123,18 @@ func (q *fileLogQueue) Write(line []byte) (int, error) {
 			q.isStalled = true
 		}
 	}
-	return count, err
+	return len(line), nil
 }
 
 // Close waits for the queued lines without a timeout, because the last one tells health why the process has ended.
 func (q *fileLogQueue) Close() {
+	q.mutex.Lock()
+	lastLine := q.overflowLine
+	q.overflowLine = nil
+	q.mutex.Unlock()
+	if lastLine != nil {
+		q.queue.lines <- lastLine
+	}
 	q.queue.lines <- nil
 	<-q.queue.isFlushed
 }

@@ -63,3 +63,23 @@ func TestStalledLogFileDelaysOneLineAndLosesNone(t *testing.T) {
 		}
 	})
 }
+
+func TestFullLogFileQueueKeepsTheLastLine(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
+		reader, writer := io.Pipe()
+		queue := newFileLogQueue(writer)
+		for range 1 + maxQueuedLineCount + 7 {
+			_, _ = queue.Write([]byte("line\n")) // It cannot fail.
+		}
+		_, _ = queue.Write([]byte("exit\n")) // It cannot fail.
+		go func() {
+			queue.Close()
+			writer.Close()
+		}()
+		output, err := io.ReadAll(reader)
+		if err != nil || !strings.HasSuffix(string(output), "line\nexit\n") || !strings.Contains(string(output), `"count":7`) {
+			t.Errorf("the output starts with %.200q and ends with %q, %v, expected a count of 7 and the exit line",
+				output, output[max(len(output)-20, 0):], err)
+		}
+	})
+}

@@ -14,3 +14,6 @@
 **Test.** `TestStalledLogFileDelaysOneLineAndLosesNone`. It covers the queue; only the run with strace covers a real file.
 
 **Cost.** A switch of goroutines and a timer per log line. A stall drops the lines beyond 4,096, and a crash during it loses the queued ones.
+
+**Regression.** A model tester (recent fixes) logged 4,400 lines during a stall and stopped the process. The full queue dropped the exit line, so `health` reported a crash.
+The file's queue now keeps the newest line that did not fit, and `Close` writes it (`TestFullLogFileQueueKeepsTheLastLine`). Dropping the oldest lines was rejected by reading: they show how the stall began.
