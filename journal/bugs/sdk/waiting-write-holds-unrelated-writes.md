@@ -15,4 +15,6 @@ Each keeps its stream while it waits, so a full bound per application would exce
 Each known application now has a reserve of 16 calls or 1 MiB, and a call takes the common bound or its reserve, whichever is free first. `TestWaitingKeyedCallsHoldNoneOfAnotherApplication` was the expected failure.
 
 **Cost.** Up to 16 more streams per busy application, and a second goroutine per waiting call. While the common bound is held, another application saves at most 16 keyed calls per finality delay.
-Keyed calls of one application still wait for each other, as its calls without keys do.
+
+**Open.** Keyed calls of one application still wait for each other, as its calls without keys do (`TestKnownIssueWaitingKeyedCallsHoldThoseOfTheirApplication`).
+A model tester (recent fixes) started 1,500 for a link with a `rate_limit` of 5, and a call that sends nothing missed its timeout of 8 s in 3 of 3 runs. No fix was tried.
