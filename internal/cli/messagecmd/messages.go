@@ -163,7 +163,7 @@ func printFailed(
 
 // checkResendOrder fails if a resend of the failures that have a payload could skip a message of an ordered channel.
 func checkResendOrder(failures []client.FailedMessage, isComplete bool) error {
-	const remedy = "add it from your own records, or the resend skips it"
+	const remedy = "add it from your own records, or the resend skips it; --min-sequence leaves old failures out"
 	hasLine := map[[3]string]bool{}
 	for _, failure := range failures {
 		switch {

@@ -1,6 +1,7 @@
 package messagecmd
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/fallowmere/hopgate/client"
@@ -19,5 +20,12 @@ func TestResendIsRefusedIfItsChannelLacksTheFirstFailure(t *testing.T) {
 	}
 	if err := checkResendOrder(failures, true); err != nil {
 		t.Errorf("a complete list, as from --min-sequence, gave %v, expected no error", err)
+	}
+}
+
+func TestErrorForAnOmittedFailureNamesMinSequence(t *testing.T) {
+	err := checkResendOrder([]client.FailedMessage{{Status: &client.Status{ID: "a/b/inbox/1"}, IsOrderUnknown: true}}, false)
+	if err == nil || !strings.Contains(err.Error(), "--min-sequence") {
+		t.Errorf("got the error %v, expected one that names --min-sequence", err)
 	}
 }
