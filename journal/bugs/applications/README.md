@@ -22,3 +22,4 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [A proposal's report omitted a ledger from the start of its retirement](proposal-report-omits-retired-ledger.md) | `TestReportKeepsTheProgressOfARetiredLedger` |
 | [Open: a deferred message that could run expires behind another client's](deferred-message-expires-behind-others.md) | `TestKnownIssueDeferredMessageExpiresBehindThoseOfAnotherClient` |
 | [After a power loss, a replay by an edited build changed a confirmed result](edited-build-after-a-power-loss.md) | `TestEditedBuildChangesNoResultAfterAPowerLoss` |
+| [After a power loss in a rolling upgrade, the ledger refused both builds](power-loss-in-an-upgrade-refused-both-builds.md) | `TestReplicaOfAnotherBuildJoinsAMajorityThatStartsWithIt` |

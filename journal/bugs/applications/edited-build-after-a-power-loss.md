@@ -30,3 +30,5 @@ An upgrade works as before after a crash of the processes, a clean stop, or a po
 
 **Tests.** `TestEditedBuildChangesNoResultAfterAPowerLoss` was the expected failure. `TestUpgradeWorksAfterACrash` and `TestOnlyAnUncheckedReplayByAnotherBuildIsRefused` have the cases that must not be refused.
 The power loss is imitated, by a missing result file or an older one with another boot's hash. No machine was rebooted.
+
+**Leads, only read.** The removal of `run/NAME.build` is not synced, so a power loss just after a clean stop could cause a needless refusal. The executable is opened by its path, so one that is replaced during the start would be recorded instead of the running one.
