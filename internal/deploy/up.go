@@ -182,19 +182,26 @@ func (l *launcher) startAll(ctx context.Context, stopped []registry.Process) (in
 			// The first ledger is the default sequencer, so it has a revocation before the others.
 			return l.checkCertificateWithPeers(ctx, process.Name, &l.current.Records().Ledgers[0])
 		}
-		if !l.directory.IsOperator() && l.waitsForFirstStart(ctx, process.Name, ledger) {
-			waitingCount.Add(1)
-			return cmp.Or(checkRunning(), l.checkCertificateWithPeers(ctx, process.Name, ledger))
-		}
-		isPartial := isPartial || ledger.Phase == registry.PhaseRetired // The others of its group need not run.
-		if isPartial && l.hasRunningMajority(ctx, ledger) {
-			err := l.waitUntilHealthy(quorumCtx, process.Name, checkRunning)
-			if ir.GetCode(err) != ir.CodeUnavailable {
+		checkFirstStart := l.newFirstStartCheck(ctx, process.Name, ledger)
+		waitUntilReady := func() error {
+			if err := checkFirstStart(); err != nil {
 				return err
 			}
+			checkProgress := func() error { return cmp.Or(checkRunning(), checkFirstStart()) }
+			isPartial := isPartial || ledger.Phase == registry.PhaseRetired // The others of its group need not run.
+			if isPartial && l.hasRunningMajority(ctx, ledger) {
+				err := l.waitUntilHealthy(quorumCtx, process.Name, checkProgress)
+				if ir.GetCode(err) != ir.CodeUnavailable {
+					return err
+				}
+			}
+			if !isPartial || !l.isWaitingForPeers(ctx, process.Name, ledger) {
+				return l.waitUntilHealthy(ctx, process.Name, checkProgress)
+			}
+			return errReplicaWaits
 		}
-		if !isPartial || !l.isWaitingForPeers(ctx, process.Name, ledger) {
-			return l.waitUntilHealthy(ctx, process.Name, checkRunning)
+		if err := waitUntilReady(); !errors.Is(err, errReplicaWaits) {
+			return err
 		}
 		waitingCount.Add(1)
 		return cmp.Or(checkRunning(), l.checkCertificateWithPeers(ctx, process.Name, ledger))
@@ -209,11 +216,30 @@ func (l *launcher) startAll(ctx context.Context, stopped []registry.Process) (in
 	return int(waitingCount.Load()), err
 }
 
-// waitsForFirstStart reports whether the replica called name is empty, and no running peer can bring it up to date.
-func (l *launcher) waitsForFirstStart(ctx context.Context, name string, ledger *registry.Ledger) bool {
-	status, err := l.selectProber().getStatus(ctx, l.current.GetProcess(name))
-	return err == nil && isEmpty(status) &&
-		awaitsFirstStart(ListReplicaStatuses(ctx, l.selectProber().credentials, l.current, ledger.ID))
+// errReplicaWaits ends the wait for a replica that needs another command to become ready.
+var errReplicaWaits = errors.New("the replica waits for its peers or its first start")
+
+// newFirstStartCheck returns a check that fails with errReplicaWaits if the replica called name is in a bundle and
+// empty, and no running peer can bring it up to date. A replica that does not answer, or has not opened its log yet,
+// may still be empty, so the check reads the statuses on each call until one of them has a term.
+func (l *launcher) newFirstStartCheck(ctx context.Context, name string, ledger *registry.Ledger) func() error {
+	isRuledOut := l.directory.IsOperator()
+	return func() error {
+		if isRuledOut {
+			return nil
+		}
+		status, _ := l.selectProber().getStatus(ctx, l.current.GetProcess(name)) // After an error it is zero.
+		if !isEmpty(status) {
+			isRuledOut = status.Term > 0
+			return nil
+		}
+		statuses := ListReplicaStatuses(ctx, l.selectProber().credentials, l.current, ledger.ID)
+		if awaitsFirstStart(statuses) {
+			return errReplicaWaits
+		}
+		isRuledOut = slices.ContainsFunc(statuses, func(status netdir.ReplicaStatus) bool { return status.Term > 0 })
+		return nil
+	}
 }
 
 // isWaitingForPeers reports whether the replica called name says that it knows no leader, or no replica of its

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/fallowmere/hopgate/internal/deploy"
 	"github.com/fallowmere/hopgate/internal/knownissue"
@@ -56,6 +57,20 @@ func TestBundleThatIsInstalledAgainStartsNoLedger(t *testing.T) {
 	requireFailure(t, network.Run("ledger", "first-start", "--force"), "a has run before")
 	requireFailure(t, backup.Run("ledger", "first-start"), "no first-start permit for a")
 	requireFailure(t, network.Run("send", "--from", "a", "--to", "b", "--payload", "x", "--request-timeout", "1s"), "")
+}
+
+func TestUpNamesTheFirstStartOfAReplicaThatAnswersLate(t *testing.T) {
+	t.Parallel()
+	network := testnet.Init(t, testnet.Options{Topology: singleLedgerTopology})
+	host := startEmptyHost(t, writeLocalBundle(t, network))
+	host.PauseProcesses("a-r3")
+	results := make(chan testnet.Result)
+	go func() { results <- host.Run("up") }()
+	time.Sleep(4 * time.Second) // The first request for the status of a-r3 times out after 2 s.
+	host.ResumeProcesses("a-r3")
+	if result := <-results; result.ExitCode != 0 || !strings.Contains(result.Stderr, "`hopgate ledger first-start`") {
+		t.Fatalf("up gives %+v, expected a wait for the first start", result)
+	}
 }
 
 // interruptFirstStart leaves network as after a kill of `ledger first-start` before its first request.
