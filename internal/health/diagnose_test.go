@@ -80,6 +80,15 @@ func (o observation) addOverdueStream() {
 	}
 }
 
+// addWithheldStream gives A a message of age that it does not count as overdue, and a report of fault for A->B.
+func (o observation) addWithheldStream(fault ir.LinkFault, age time.Duration) {
+	o.avoidLink(0)
+	o.Ledgers["A"].Overview.AvoidedLinks[0].Cause = fault.String()
+	o.Ledgers["A"].Overview.Streams = []*hopgatev1.Stream{
+		{Destination: "B", Application: "inbox", Unsettled: 1, OldestTime: timestamppb.New(o.Time.Add(-age))},
+	}
+}
+
 // stallLink gives A->B an overdue batch, whose challenge window ends after remaining.
 func (o observation) stallLink(remaining time.Duration) {
 	link, windowEnd := &hopgatev1.Link{Id: 2}, timestamppb.New(o.Time.Add(remaining))
@@ -318,6 +327,12 @@ func TestDiagnose(t *testing.T) {
 		}, nil},
 		{"an overdue stream gets no invented cause", observation.addOverdueStream,
 			[]string{"stuck stream A/B/inbox: overdue"}},
+		{"a stream behind a stop is stuck", func(o observation) { o.addWithheldStream(ir.LinkStalled, time.Minute) },
+			[]string{"ok link A->B (light_client): link_avoided", "stuck stream A/B/inbox: overdue"}},
+		{"a new message behind a stop is not late", func(o observation) { o.addWithheldStream(ir.LinkStalled, time.Second) },
+			[]string{"ok link A->B (light_client): link_avoided"}},
+		{"a slow link is no stop", func(o observation) { o.addWithheldStream(ir.LinkSlow, time.Minute) },
+			[]string{"ok link A->B (light_client): link_avoided"}},
 	} {
 		observed := newHealthyObservation(current)
 		test.edit(observed)

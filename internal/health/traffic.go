@@ -3,7 +3,9 @@ package health
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
+	"time"
 
 	"github.com/fallowmere/hopgate/apps/inbox"
 	"github.com/fallowmere/hopgate/client"
@@ -12,6 +14,9 @@ import (
 	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
 	"github.com/fallowmere/hopgate/registry"
 )
+
+// maxOutcomeDelay is how long after the round trip of its path an outcome is overdue.
+const maxOutcomeDelay = 3 * time.Second
 
 // newStreamFinding returns a stuck finding whose Messages are those of a stream.
 func newStreamFinding(kind Kind, source, destination, application string) Finding {
@@ -35,7 +40,7 @@ func (d *diagnosis) formatMessageID(query *MessageQuery, sequence uint64) string
 func (d *diagnosis) diagnoseStreams(source *registry.Ledger) (findings []Finding) {
 	for _, stream := range d.Ledgers[source.Name].Overview.GetStreams() {
 		findings = append(findings, d.diagnoseOutcomes(source, stream)...)
-		if client.IsStreamOverdue(stream) {
+		if client.IsStreamOverdue(stream) || d.isLateBehindStops(source, stream) {
 			finding := newStreamFinding(KindStream, source.Name, stream.Destination, stream.Application)
 			finding.Since = cmp.Or(stream.OverdueSince, stream.OldestTime).AsTime()
 			finding.Problem = *d.explainStream(source, stream).
@@ -44,6 +49,44 @@ func (d *diagnosis) diagnoseStreams(source *registry.Ledger) (findings []Finding
 		}
 	}
 	return findings
+}
+
+// isLateBehindStops reports whether the stream's oldest message is late, and source knows of a stopped link on each
+// path. It withholds new messages then. Those have no timeout, so the stream need not have OverdueSince.
+func (d *diagnosis) isLateBehindStops(source *registry.Ledger, stream *hopgatev1.Stream) bool {
+	isStopped := map[ir.LinkID]bool{}
+	for _, entry := range d.Ledgers[source.Name].Overview.GetAvoidedLinks() {
+		if entry.Cause == ir.LinkUnreachable.String() || entry.Cause == ir.LinkStalled.String() {
+			isStopped[ir.LinkID(entry.GetLink().GetId())] = true
+		}
+	}
+	request, ok := d.newRouteRequest(source, stream)
+	if !ok || len(isStopped) == 0 || stream.Unsettled <= stream.NeedsResolution {
+		return false
+	}
+	countStops := func(route routing.Route) (stopCount int) {
+		for _, link := range route.Path.Links() {
+			if isStopped[link] {
+				stopCount++
+			}
+		}
+		return stopCount
+	}
+	route, ok := routing.FindAlternate(d.Registry, request, math.MaxInt64, countStops)
+	return ok && countStops(route) > 0 && d.Time.Sub(stream.OldestTime.AsTime()) > 2*route.Floor.Std()+maxOutcomeDelay
+}
+
+// newRouteRequest returns the request for the paths that the stream's application allows, or false for an unknown destination.
+func (d *diagnosis) newRouteRequest(source *registry.Ledger, stream *hopgatev1.Stream) (routing.Request, bool) {
+	destination := d.Registry.GetLedgerByName(stream.Destination)
+	if destination == nil {
+		return routing.Request{}, false
+	}
+	request := routing.Request{Source: source.ID, Destination: destination.ID}
+	if application := d.Registry.GetApplication(stream.Application); application != nil {
+		request.Policies = []*ir.Policy{&application.Policy}
+	}
+	return request, true
 }
 
 // explainStream returns the cause for which a stream is overdue or has no path.
@@ -71,13 +114,9 @@ func (d *diagnosis) explainStream(source *registry.Ledger, stream *hopgatev1.Str
 
 // findPathFault returns the first fault on the stream's preferred path or on its way back, or nil.
 func (d *diagnosis) findPathFault(source *registry.Ledger, stream *hopgatev1.Stream) *Problem {
-	destination := d.Registry.GetLedgerByName(stream.Destination)
-	if destination == nil || len(d.linkFaults)+len(d.silentPeers) == 0 {
+	request, ok := d.newRouteRequest(source, stream)
+	if !ok || len(d.linkFaults)+len(d.silentPeers) == 0 {
 		return nil
-	}
-	request := routing.Request{Source: source.ID, Destination: destination.ID}
-	if application := d.Registry.GetApplication(stream.Application); application != nil {
-		request.Policies = []*ir.Policy{&application.Policy}
 	}
 	route, _ := routing.FindPreferred(d.Registry, request) // After an error the path is empty.
 	for _, link := range route.Path.Links() {

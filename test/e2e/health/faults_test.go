@@ -133,6 +133,50 @@ func TestKill(t *testing.T) {
 	n.expectRecovery()
 }
 
+// startWithheldStream kills B, makes A withhold a message to it, and waits until health names that stream.
+func startWithheldStream(t *testing.T) faultNetwork {
+	n := faultNetwork{t: t, Network: testnet.Start(t, testnet.Options{Topology: `
+ledgers: [{name: A, replicas: 4, finality_delay_ms: 50}, {name: B, replicas: 4, finality_delay_ms: 50}, {name: C, replicas: 4, finality_delay_ms: 50}]
+links: [{between: [A, B], protocol: light_client}, {between: [B, C], protocol: light_client}]
+`})}
+	n.MustRun("chaos", "kill", "B")
+	n.MustRun("send", "--from", "A", "--to", "C", "--payload", "text") // An idle link reports no stop.
+	n.waitForFindings("A avoids its link to B", func(findings []health.Finding) bool {
+		return slices.ContainsFunc(findings, func(finding health.Finding) bool {
+			return strings.HasPrefix(finding.Name, "A->B") && finding.Condition == health.Stuck && slices.Contains(finding.AvoidedBy, "A")
+		})
+	})
+	n.sendMessage()
+	n.waitForFindings("health names the stream to B", func(findings []health.Finding) bool {
+		return slices.ContainsFunc(findings, func(finding health.Finding) bool {
+			return finding.Name == "A/B/inbox" && finding.Cause == health.CauseStopped
+		})
+	})
+	return n
+}
+
+func TestStreamWhoseMessagesAreAllWithheld(t *testing.T) {
+	t.Parallel()
+	n := startWithheldStream(t)
+	n.MustRun("up")
+	n.expectRecovery()
+}
+
+func TestKnownIssueWithheldMessagesAreNeverOverdue(t *testing.T) {
+	t.Parallel()
+	n := startWithheldStream(t)
+	c, err := client.Open(string(n.Directory), client.Options{})
+	n.RequireNoError(err)
+	defer c.Close()
+	overview, err := c.GetOverview(t.Context(), "A")
+	n.RequireNoError(err)
+	isUnmarked := false
+	for _, stream := range overview.Streams {
+		isUnmarked = isUnmarked || stream.Destination == "B" && !client.IsStreamOverdue(stream)
+	}
+	knownissue.Expect(t, isUnmarked, "a stream whose late messages are all withheld has no overdue_since")
+}
+
 // runPrintedCommand runs the first command that follows label in the table of health.
 func (n faultNetwork) runPrintedCommand(label string, flags ...string) string {
 	n.t.Helper()
