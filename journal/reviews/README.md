@@ -63,3 +63,4 @@ Second readings of designs, code, promises and changed tests.
 - [The false reports of 54749450](false-reports.md)
 - [False statements of the manual, and the list of open bugs](false-statements-of-the-manual.md)
 - [The tests that were weaker at 54749450](weakened-tests.md)
+- [Review of the tests that changed with the last finds](changed-tests-last-finds.md)

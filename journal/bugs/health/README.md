@@ -65,4 +65,4 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [A stalled log file hid the stalled disk](stalled-log-file-hides-the-disk.md) | `TestStalledLogFileDelaysOneLineAndLosesNone` |
 | [`health` advised repairing the network or a disk of a process that only lacked CPU](starved-process-gets-repair-advice.md) | `TestStarvedProcessGetsNoAdviceToRepairItsNetworkOrDisk` |
 | [A million closed channels exhausted the explorer's memory, and timed out `health --json`](million-closed-channels-exceed-memory-and-timeout.md) | `TestListOfChannelsWarnsOfOmissionsUnderAnyFilter` |
-| [Two tests failed once on busy cores, for causes that are not established](two-tests-failed-once-on-busy-cores.md) | `TestKill` |
+| [`health` did not name a stream whose messages were all withheld](withheld-stream-is-not-reported.md) | `TestKill` |

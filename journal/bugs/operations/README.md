@@ -65,3 +65,4 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [The audit reported a correct resolution of a failed message as a violation](audit-rejects-resolution-as-failed.md) | `TestResolutionAsFailedAgreesOnlyWithAFailure` |
 | [A transport test timed out on overloaded cores](stalled-peer-test-times-out.md) | `TestStalledPeerBoundsTheQueueAndBlocksNoOtherPeer` |
 | [`chaos random` exited 1 without a violation](chaos-fails-without-a-violation.md) | `TestDeadlineInsideAReadIsReportedAsADeadline` |
+| [`up` on empty disks waited two minutes, and did not name the first start](up-misses-a-first-start.md) | `TestBundleThatIsInstalledAgainStartsNoLedger` |
