@@ -12,7 +12,7 @@ where the next watchdog fires. After 20 s of that they fail. The watchdog mistoo
 2. It counted the time for which the client's event loop was blocked, here by signing and starting the sends. Node.js runs due timers before it polls for I/O,
    so the watchdog fired before the requests were written.
 
-**Fix.** Every response extends the watchdog. A timeout is eight consecutive timers, so a blocked event loop uses up one of them.
+**First fix.** Every response extends the watchdog. A timeout is eight consecutive timers, so a blocked event loop uses up one of them.
 
 The test's workload, four clients at once on the busy cores, each stopped for 15 of every 45 ms; five runs each:
 
@@ -30,4 +30,33 @@ The hundreds of `PromiseRejectionHandledWarning` lines came from the test, which
 
 **Tests.** The first two cases of `endpoint-watchdog.test.ts` failed without the fix. They use mock timers.
 
-**Cost.** A request that waits has eight timers in turn instead of one. A client whose event loop takes longer than an eighth of the timeout per iteration fails over after eight iterations.
+**Cost of the first fix.** A request that waits has eight timers in turn instead of one. A client whose event loop takes longer than an eighth of the timeout per iteration fails over after eight iterations.
+
+## The eight timers starved I/O
+
+**Found by** a model tester (recent fixes). Without a fault, a client repeats: start a send, compute for 30 ms, yield with `setTimeout(0)`.
+Its median send took 0.9 to 4.6 s, against about 0.3 s before the first fix, and it sometimes dropped the leader.
+
+**Cause.** Consecutive timers do not imply a poll for I/O: Node.js stays in its timers phase while another timer is due. Starting or running a watchdog timer
+updates the event loop's clock, which makes the application's 1 ms timer due again. The delayed I/O leaves more requests pending, each with its timers.
+
+| Watchdog | Polls per about 600 sends | Median send | The same, with the ledger paused once for 1.5 s |
+|---|---|---|---|
+| None, as a control | 606, 607 | 193 ms | |
+| One timer, before the first fix | 198, 215 | 290 ms | 292 ms |
+| Eight timers | 38, 43 | 2.8 s, 3.8 s | |
+| One timer, checked in an immediate | 163, 202 | 291 ms, 325 ms; 4.5 s in one of three longer runs | 5.4 s |
+| One timer, started and checked in an immediate | 568, 571 (with the pause) | 190 to 193 ms | 191 ms |
+
+The first guess was that only timers that fire do harm. The control refuted it: with one timer per request, which never fired, two thirds of the polls were missing.
+
+**Fix.** The last row. The timer lasts the whole timeout. It starts in a `setImmediate`, outside the timers phase and after the burst of work that made the request.
+At its expiry another `setImmediate` decides, after a poll has read the responses that arrived. Refusals still extend the timeout. It is also extended once
+if the event loop was idle for less than half of it. Idle time was chosen over the timer's lateness, which misses a block that ends just before the expiry.
+
+Slowed as in the first table, beside three other variants on two busy cores, the client had no failed send and no dropped connection in five runs.
+The client from before the first fix, one of the three, dropped its connection in every run.
+
+**Tests.** Four new cases of `endpoint-watchdog.test.ts` fail with the eight timers. They mock the timers and the idle time.
+
+**Cost.** One immediate per request and per response chunk. An idle client leaves a paused leader in 1.1 s, as before. One that is always busy takes 2.4 s, against 1.5 s with eight timers.

@@ -1,6 +1,7 @@
 // The Connect protocol with JSON over HTTP/2 and mutual TLS, to one replica.
 import { once } from "node:events";
 import { type ClientHttp2Session, connect, type IncomingHttpHeaders } from "node:http2";
+import { performance } from "node:perf_hooks";
 import type { PeerCertificate } from "node:tls";
 import { HopgateError } from "../verifier/errors.js";
 import { decodeText, Reader } from "../verifier/wire.js";
@@ -9,8 +10,6 @@ import type { CertificateFile } from "./certificate.js";
 const MAX_RESPONSE_SIZE = 256 * 2 ** 20;
 const ENVELOPE_HEADER_SIZE = 5;
 const MAX_TIMEOUT_EXTENSIONS = 8;
-/** A timeout is this many consecutive timers. A blocked event loop neither writes a request nor reads its response, and uses up only one. */
-const WATCHDOG_STEP_COUNT = 8;
 /** Node.js counts queued request bodies, and refuses responses above its default of 10 MB. */
 const MAX_SESSION_MEGABYTES = 1024;
 const END_STREAM_FLAG = 2;
@@ -112,23 +111,35 @@ export class Endpoint {
   }
 
   /**
-   * Yields the chunks of a response's body. It drops the connection after `timeoutMs` of waiting for one, or
-   * later if the replica answers other requests meanwhile: this one may wait behind the client's own backlog.
+   * Destroys `session` after `timeoutMs`, unless the returned function is called first. The timeout is extended while the replica
+   * answers other requests, since this one may wait behind the client's own backlog, and once if the event loop was mostly busy,
+   * since the request may not have been written. No timer fires before `timeoutMs`: Node.js does not poll for I/O while one is due.
    */
+  #startWatchdog(session: ClientHttp2Session, timeoutMs: number): () => void {
+    let timer: NodeJS.Timeout | undefined;
+    const startTimer = (extensionCount: number) => {
+      const [chunkCount, idleMs] = [this.#receivedChunkCount, performance.eventLoopUtilization().idle];
+      const checkProgress = () => {
+        const hasAnswered = this.#receivedChunkCount > chunkCount;
+        const wasBusy = performance.eventLoopUtilization().idle - idleMs < timeoutMs / 2;
+        if ((hasAnswered && extensionCount < MAX_TIMEOUT_EXTENSIONS) || (wasBusy && extensionCount === 0)) startTimer(extensionCount + 1);
+        else session.destroy(new Error(`no answer within ${timeoutMs} ms`));
+      };
+      // An immediate runs after a poll for I/O, which reads the responses that have arrived.
+      timer = setTimeout(() => (immediate = setImmediate(checkProgress)), timeoutMs);
+    };
+    // `setTimeout` updates the event loop's clock. In the timers phase, that can make the application's next timer due before the poll.
+    let immediate = setImmediate(startTimer, 0);
+    return () => {
+      clearTimeout(timer);
+      clearImmediate(immediate);
+    };
+  }
+
+  /** Yields the chunks of a response's body. A watchdog limits the wait for each. */
   async *#exchange(method: string, contentType: string, body: Buffer, timeoutMs: number): AsyncGenerator<Buffer, void> {
     const { session, ready } = this.#connect();
-    const stepMs = Math.ceil(timeoutMs / WATCHDOG_STEP_COUNT);
-    const startWatchdog = (extensionCount = 0, step = 1, chunkCount = this.#receivedChunkCount): NodeJS.Timeout =>
-      setTimeout(() => {
-        if (step < WATCHDOG_STEP_COUNT) {
-          watchdog = startWatchdog(extensionCount, step + 1, chunkCount);
-        } else if (this.#receivedChunkCount > chunkCount && extensionCount < MAX_TIMEOUT_EXTENSIONS) {
-          watchdog = startWatchdog(extensionCount + 1);
-        } else {
-          session.destroy(new Error(`no answer within ${timeoutMs} ms`));
-        }
-      }, stepMs);
-    let watchdog = startWatchdog();
+    let stopWatchdog = this.#startWatchdog(session, timeoutMs);
     let isSent = false;
     try {
       await ready;
@@ -150,11 +161,11 @@ export class Endpoint {
       });
       stream.end(body);
       for await (const chunk of stream as AsyncIterable<Buffer>) {
-        clearTimeout(watchdog);
+        stopWatchdog();
         this.#receivedChunkCount++;
         if (status === 200) yield chunk;
         else errorChunks.push(chunk);
-        watchdog = startWatchdog();
+        stopWatchdog = this.#startWatchdog(session, timeoutMs);
       }
       if (status === undefined) throw new Error("the connection ended before the response");
       if (status !== 200) throw convertRpcError(JSON.parse(Buffer.concat(errorChunks).toString()) as RpcError);
@@ -166,7 +177,7 @@ export class Endpoint {
       const ErrorType = UNTRUSTED_CODES.includes((error as { code?: string }).code) ? CertificateError : ReplicaError;
       throw new ErrorType("unavailable", `replica ${this.name}: ${String(error)}`, isSent);
     } finally {
-      clearTimeout(watchdog);
+      stopWatchdog();
     }
   }
 
