@@ -1,6 +1,7 @@
 package audit_test
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -171,4 +172,23 @@ func TestResolutionAsFailedAgreesOnlyWithAFailure(t *testing.T) {
 			t.Errorf("%+v: %s", test, report.FormatText())
 		}
 	}
+}
+
+// The restored source repeats attempt 2 of a lost block with the same chain, after the destination has received that attempt.
+func TestKnownIssueAuditTakesAReusedAttemptNumberForAShortenedWindow(t *testing.T) {
+	s := &scenario{registry: buildRegistry(t), restoredAt: map[ir.LedgerID]ir.Time{gamma: restoreTime}}
+	id := ir.MessageID{Stream: testStream, Sequence: 1}
+	id.Source = gamma
+	message, path := event.Message{Sender: "admin", Deadline: startTime.Add(ir.Hour)}, ir.NewPath(mainPath[3])
+	s.addAttempt(id, message, event.Attempt{Number: 1, Kind: ir.KindDeliver, Path: path}, startTime+1, 1)
+	s.addAttempt(id, message, event.Attempt{Number: 2, Kind: ir.KindDeliver, Path: path}, startTime+2, 2)
+	s.findEntry(event.Attempted, gamma, 1).time = restoreTime
+	s.entries = append(s.entries, &entry{
+		Event: event.Event{Kind: event.Settled, ID: id, Verdict: ir.VerdictExecuted}, ledger: gamma, time: restoreTime.Add(hopTime),
+	})
+	auditor := audit.New(audit.Config{Registry: s.registry})
+	auditor.RecordRestore(gamma, 1, restoreTime)
+	s.feed(auditor, 0)
+	violations := auditor.Finish(audit.ExpectSettled).ViolationsByRule
+	knownissue.Expect(t, violations[audit.RuleWindowShortened.Name] == 1, fmt.Sprint("the audit of a valid restore reports ", violations))
 }

@@ -28,3 +28,4 @@ Runs and profiles, the failed ones included. Each names its commit.
 - [The peak, large payloads and bursts on one large machine](one-large-machine.md)
 - [Overload and neighbours on a small network](overload-on-a-small-network.md)
 - [A power loss of all machines](power-loss-of-all-machines.md)
+- [The cost of all fixes since 54749450](cost-of-all-fixes.md)

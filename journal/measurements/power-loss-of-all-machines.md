@@ -16,6 +16,10 @@ One loss came 6 s into the previous recovery, and the machines then started 1 or
 | 8 × 2 | e2c397d6 | 3,000/s for 200 s; 4 | 240 s | **`violated`** | **11 min**, when the run was ended |
 | 16 × 2 | e2c397d6 | 15,000/s for 150 s; 3 | 300 s | **`violated`** | **4 min** |
 | 16 × 2 | 54749450 | The same, on the same machines | 300 s | None after 450 s | 6.5 min |
+| 32 × 2 | 756acdc2 | The same | 300 s | `clean` | Not measured. The report came 3 min later |
+
+32 × 2 is the size that the sizing guide gives for twice this load. There 2,244,115 of 2,281,180 sends executed, 417 expired and 438 met a closed channel. Most of the others were refused by a producer's full buffer.
+The smaller sizes were not repeated, and no change since then aims at their result.
 
 ## What the two violations are
 

@@ -64,3 +64,4 @@ Second readings of designs, code, promises and changed tests.
 - [False statements of the manual, and the list of open bugs](false-statements-of-the-manual.md)
 - [The tests that were weaker at 54749450](weakened-tests.md)
 - [Review of the tests that changed with the last finds](changed-tests-last-finds.md)
+- [Checks after the last fixes](promise-check-last-finds.md)

@@ -98,3 +98,4 @@ The open ones are in [known issues](../../../README.md#known-issues). The second
 | [`backup` did not say that a retired ledger cannot be restored](backup-of-a-retired-ledger-was-silent.md) | `TestBackupOfARetiredLedgerSaysThatItCannotBeRestored` |
 | [The TypeScript restore tests needed an answer within a second](typescript-tests-need-an-answer-within-a-second.md) | `TestClientAcrossOperatorCommands` |
 | [A forced majority had no leader if a member without the flag had the longest log](forced-majority-needs-unforced-member.md) | `TestForcedMajorityElectsAnUnforcedMemberWithTheLongestLog` |
+| [Open: `audit` reports a shortened window after two restores of a source](audit-reports-shortened-window.md) | `TestKnownIssueAuditTakesAReusedAttemptNumberForAShortenedWindow` |
