@@ -19,6 +19,19 @@ The commits alternated on 32 EPYC cores, as root, with `scripts/benchmark.sh 300
 
 The three runs whose generator lagged by over 200 ms measure the host's other tenants. The runs with 654 and 541 ms have no such excuse. They resemble [the hubs' stalls](one-large-machine.md), but their stages were not recorded.
 
+## Against e2c397d6
+
+**The last fixes cost nothing that three runs can show.** This series had no warm-up pair, and every audit was clean. 649f393e has the same Go programs as 756acdc2, so their p99 ranges from 162 to 654 ms with under 1% of stolen time.
+
+| Commit | p50; p99; p99.9, ms | CPU under load, µs | Disk, B | I/O wait; stolen, % |
+|---|---|---|---|---|
+| e2c397d6 | 91; 216; 351 | 642 | 11,699 | 1.4; 0.5 |
+| 649f393e | 83; 162; 273 | 577 | 11,726 | 5.0; 0.2 |
+| e2c397d6 | 89; 259; 382 | 614 | 11,810 | 5.9; 1.3 |
+| 649f393e | 83; 255; 530 | 602 | 11,803 | 4.6; 0.3 |
+| e2c397d6 | 82; 587; 963 | 581 | 11,862 | 6.0; 0.1 |
+| 649f393e | 84; 207; 413 | 599 | 11,902 | 4.8; 0.6 |
+
 ## Against the baseline
 
 These runs had `--drain-timeout 60s` too, and no warm-up pair. b7f1e5f6 differs from 756acdc2 only in `up` and `health`.

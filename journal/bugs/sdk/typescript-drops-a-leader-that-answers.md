@@ -60,3 +60,6 @@ The client from before the first fix, one of the three, dropped its connection i
 **Tests.** Four new cases of `endpoint-watchdog.test.ts` fail with the eight timers. They mock the timers and the idle time.
 
 **Cost.** One immediate per request and per response chunk. An idle client leaves a paused leader in 1.1 s, as before. One that is always busy takes 2.4 s, against 1.5 s with eight timers.
+
+**A further model tester** could not break d2ab7bae in about 15 minutes: 103,530 sends across 26 faults of the leader each executed once. A busy client left a paused leader in 2.7 to 3.3 s, against 1.8 to 2.4 s for e2c397d6.
+A client that blocks for 600 ms at a time still got `unknown_fate` for 1 of 2 batches of 1.8 MB, as e2c397d6 did for both. By reading, the watchdog counts no uploaded bytes as progress. That has no test.
